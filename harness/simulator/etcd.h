@@ -32,7 +32,7 @@ class Etcd {
   void set_commit_delay(Duration delay) { commit_delay_ = delay; }
   /// Requests share one queue, and each takes this long, even if its client has timed out.
   void set_service_time(Duration service_time) { service_time_ = service_time; }
-  /// Only clients compact the history from now on, as within the packaged retention of an hour.
+  /// Only clients compact the history from now on, as within the packaged retention.
   void disable_auto_compaction() { has_auto_compaction_ = false; }
   /// Direct access for tests. Watchers see a change within 100 ms.
   KeySpace& get_key_space() { return key_space_; }

@@ -1,1 +1,1 @@
-cuckoo_add_module(cluster DEPENDS cuckoo_protocol TEST_DEPENDS cuckoo_simulator)
+cuckoo_add_module(cluster DEPENDS cuckoo_api cuckoo_protocol TEST_DEPENDS cuckoo_simulator)

@@ -62,6 +62,7 @@ bool EncryptingStore::decrypt_entry(KeyValue& entry) const {
                            .decrypt(envelope.subspan(kEnvelopeHeaderBytes), 0, buffer);
     if (!value) continue;
     entry.value = as_string_view(*value);
+    entry.has_old_secret = &secret != &secrets_.front();
     return true;
   }
   return false;

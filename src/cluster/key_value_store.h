@@ -18,6 +18,8 @@ struct KeyValue {
   /// Revision of the key's last modification; 0 if the key does not exist.
   Revision revision = 0;
   LeaseId lease_id = 0;  ///< Set by get_range().
+  /// The value was encrypted with a secret that is only accepted, and no longer used.
+  bool has_old_secret = false;
 };
 
 struct Transaction {

@@ -15,10 +15,6 @@ inline const std::string kKeyPrefix = "/cuckoo/v2/";
 inline const std::string kFormerKeyPrefix = "/cuckoo/v1/";
 /// A random value that tells one etcd cluster's history from another's.
 inline const std::string kHistoryIdKey = kKeyPrefix + "history_id";
-/// An empty value. A starting indexer compacts the history to its revision.
-inline const std::string kCheckpointKey = kKeyPrefix + "compaction/checkpoint";
-/// Exists for a minute after each write of kCheckpointKey. A lease needs no node's wall clock.
-inline const std::string kCheckpointLeaseKey = kKeyPrefix + "compaction/lease";
 /// pb::NodeRecord by node id.
 inline const std::string kNodePrefix = kKeyPrefix + "nodes/";
 /// The last pb::NodeRecord of every node that has not been retired, by node id. It has no lease.
@@ -32,15 +28,24 @@ inline const std::string kTakeoverTotalsKey = kKeyPrefix + "takeover_totals";
 inline const std::string kRoomCreationPrefix = kKeyPrefix + "room-creations/";
 /// pb::RoomRecord by room id.
 inline const std::string kRoomPrefix = kKeyPrefix + "rooms/";
-/// Exists from the choice of a take's new revision until that is readable, and its deletion is the
-/// revision's event. It lies under kRoomPrefix so that one watch orders all events.
+/// Exists from the choice of a take's new revision until that is readable. Its deletion commits
+/// together with the revision's event.
 inline const std::string kRevisionPrefix = kRoomPrefix + "revisions/";
-/// Briefly holds the id of an erased user. Its prefix orders it with the rooms' events. Indexers
-/// also write it without a value, to learn that their watches are current.
-inline const std::string kErasureKey = kRoomPrefix + "erasure";
+/// An empty value. Indexers write it to learn that their watches of kRoomPrefix are current.
+inline const std::string kRoomBarrierKey = kRoomPrefix + "erasure";
 /// An empty value, written with the new history id of an etcd that was restored from a backup. A
 /// room record with a lower revision is the backup's.
 inline const std::string kRestoreKey = kRoomPrefix + "restore";
+/// The event feed.
+inline const std::string kEventPrefix = kKeyPrefix + "events/";
+/// pb::EventSegment. The rest of the key only has to be unique.
+inline const std::string kEventSegmentPrefix = kEventPrefix + "segments/";
+/// A decimal revision, up to which events have been deleted. Absent until the first deletion.
+inline const std::string kEventStartKey = kEventPrefix + "start";
+/// Written together with kRestoreKey, for the watches of kEventPrefix.
+inline const std::string kEventRestoreKey = kEventPrefix + "restore";
+/// As kRoomBarrierKey, for kEventPrefix.
+inline const std::string kEventBarrierKey = kEventPrefix + "barrier";
 
 inline std::string get_revision_key(TakeId take_id, uint32_t revision) {
   return kRevisionPrefix + format_take_id(take_id) + "/" + std::to_string(revision);

@@ -174,5 +174,27 @@ TEST(PrefixMirrorTest, ReportsEachChangeDuringTheListingOnce) {
   EXPECT_EQ(std::ranges::adjacent_find(keys), keys.end());
 }
 
+TEST(PrefixMirrorTest, ListsAgainInsteadOfReplayingALongHistory) {
+  simulator::Simulation simulation;
+  simulation.etcd.disable_auto_compaction();
+  simulator::Node reader(simulation, "host-0");
+  size_t event_count = 0;
+  const PrefixMirror mirror(
+      reader.get_environment(), "a/", [&](const auto& events) { event_count += events.size(); },
+      PrefixMirror::Resumption::kReplay);
+  for (const auto& [write_count, expected_count] : {std::pair(1000, 1000), {3000, 1}}) {
+    simulation.world.run_for(1s);
+    const auto partition =
+        simulation.network.add_partition({"host-0"}, {"etcd-0", "etcd-1", "etcd-2"});
+    simulation.world.run_for(10s);
+    for (int index = 0; index < write_count; ++index)
+      ASSERT_TRUE(simulation.etcd.get_key_space().commit({.puts = {{"a/key"}}}));
+    simulation.network.heal_partition(partition);
+    simulation.world.run_for(10s);
+    EXPECT_EQ(std::exchange(event_count, 0), expected_count);
+  }
+  simulation.world.kill_all();
+}
+
 }  // namespace
 }  // namespace cuckoo::cluster

@@ -9,8 +9,8 @@ namespace cuckoo::cluster {
 namespace {
 
 constexpr Duration kListingRetryDelay = 150ms;
-/// A replay that fails again so soon is too slow, and only a listing of the present ends that.
-constexpr Duration kMinRelistingInterval = 60s;
+/// etcd reads the whole backlog for each 1,000 revisions that it replays, while writes wait.
+constexpr Revision kMaxReplayLength = 2000;
 /// A history id without it was written by a release whose event cursors have no offset.
 constexpr std::string_view kOffsetHistoryIdPrefix = "offset-";
 constexpr int kRevisionBits = 38;
@@ -26,12 +26,13 @@ Future<Error> resolve_at_end(Future<Error> watch, Promise<bool> has_started) {
 
 PrefixMirror::PrefixMirror(Environment environment, std::string prefix,
                            KeyValueStore::WatchHandler handler, Resumption resumption,
-                           Revision first_revision)
+                           size_t page_size)
     : environment_(environment),
       prefix_(std::move(prefix)),
       handler_(std::move(handler)),
-      resumption_(resumption) {
-  follow_prefix(first_revision);
+      resumption_(resumption),
+      page_size_(page_size) {
+  follow_prefix();
 }
 
 Revision PrefixMirror::get_revision_offset() const {
@@ -42,17 +43,12 @@ Revision PrefixMirror::get_revision_offset() const {
   return static_cast<Revision>((1 + number % kOffsetCount) << kRevisionBits);
 }
 
-Detached PrefixMirror::follow_prefix(Revision first_revision) {
+Detached PrefixMirror::follow_prefix() {
   for (bool can_replay = false;;) {
     const Result<std::string> history_id = co_await read_history_id();
     if (history_id) {
       watch_end_ = {};
-      if (first_revision != 0) {
-        const Status status = co_await list_prefix(*history_id, std::exchange(first_revision, 0));
-        can_replay = static_cast<bool>(status);
-      } else if (!can_replay && *history_id == history_id_) {
-        can_replay = co_await relist_prefix();
-      }
+      can_replay &= etcd_revision_ - revision_ <= kMaxReplayLength;
       Future<Error> end =
           can_replay && *history_id == history_id_
               ? start_watch(revision_, std::bind_front(&PrefixMirror::apply_changes, this))
@@ -68,14 +64,6 @@ Detached PrefixMirror::follow_prefix(Revision first_revision) {
     co_await environment_.scheduler.sleep_for(
         from_milliseconds(50 + 200 * environment_.random.draw_fraction()));
   }
-}
-
-Future<bool> PrefixMirror::relist_prefix() {
-  const Revision revision = get_relisting_revision_();
-  if (revision <= revision_ || environment_.scheduler.now() < next_relisting_time_) co_return false;
-  const Status status = co_await list_prefix(history_id_, revision);
-  if (status) next_relisting_time_ = environment_.scheduler.now() + kMinRelistingInterval;
-  co_return static_cast<bool>(status);
 }
 
 // A watch cannot be cancelled, so one that follow_prefix() has left is ignored.
@@ -127,6 +115,7 @@ Future<Result<std::string>> PrefixMirror::read_history_id() {
   if (!page) co_return page.error();
   const KeyValue entry = page->entries.empty() ? KeyValue() : page->entries[0];
   history_id_revision_ = entry.revision;
+  etcd_revision_ = page->revision;
   if (entry.revision != 0 && !former_history_ids_.contains(entry.value) &&
       (entry.value != history_id_ || page->revision >= std::max(revision_, progress_revision_)))
     co_return entry.value;
@@ -135,7 +124,8 @@ Future<Result<std::string>> PrefixMirror::read_history_id() {
   Transaction transaction;
   transaction.conditions.push_back({kHistoryIdKey, entry.revision});
   transaction.puts.push_back({kHistoryIdKey, history_id});
-  if (entry.revision != 0) transaction.puts.push_back({kRestoreKey});
+  if (entry.revision != 0)
+    transaction.puts.insert(transaction.puts.end(), {{kRestoreKey}, {kEventRestoreKey}});
   const Result<Revision> revision = co_await environment_.key_value_store.commit(transaction);
   if (revision.has_error(ErrorCode::kConflict)) co_return co_await read_history_id();
   if (!revision) co_return revision.error();
@@ -143,10 +133,10 @@ Future<Result<std::string>> PrefixMirror::read_history_id() {
   co_return history_id;
 }
 
-Future<Status> PrefixMirror::list_prefix(std::string history_id, Revision revision) {
+Future<Status> PrefixMirror::list_prefix(std::string history_id) {
   std::vector<WatchEvent> events;
   auto unlisted_keys = key_revisions_;
-  RangeRequest request{.prefix = prefix_, .revision = revision};
+  RangeRequest request{.prefix = prefix_, .limit = page_size_};
   for (bool has_more = true; has_more;) {
     Result<RangePage> page = co_await environment_.key_value_store.get_range(request);
     if (!page) co_return page.error();
@@ -191,8 +181,8 @@ void PrefixMirror::apply_events(const std::vector<WatchEvent>& events, Revision 
     } else {
       key_revisions_[event.entry.key] = event.entry.revision;
     }
-    if (event.entry.key == kRestoreKey && !event.is_deleted &&
-        event.entry.revision > history_id_revision_) {
+    if ((event.entry.key == kRestoreKey || event.entry.key == kEventRestoreKey) &&
+        !event.is_deleted && event.entry.revision > history_id_revision_) {
       environment_.scheduler.schedule_after(0s, [watch_end = watch_end_] {
         watch_end.resolve({ErrorCode::kNotFound, "the history id has changed"});
       });

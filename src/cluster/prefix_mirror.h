@@ -21,16 +21,10 @@ class PrefixMirror {
   /// Starts at once. Each call of `handler` takes the keys from one consistent state to a later
   /// one. The first call, made even if it has no event, carries the initial listing. After a
   /// later listing, one call carries the net difference, so changes can be skipped.
-  /// The initial listing is of `first_revision`, unless that is 0 or cannot be read.
+  /// A listing reads `page_size` keys at a time.
   PrefixMirror(Environment environment, std::string prefix, KeyValueStore::WatchHandler handler,
-               Resumption resumption = Resumption::kList, Revision first_revision = 0);
+               Resumption resumption = Resumption::kList, size_t page_size = 1000);
   PrefixMirror(const PrefixMirror&) = delete;
-
-  /// If the watch cannot resume, the keys are listed at the revision that `get_revision` returns,
-  /// if that is later and can be read. The changes after it are then replayed.
-  void set_relisting_revision(std::function<Revision()> get_revision) {
-    get_relisting_revision_ = std::move(get_revision);
-  }
 
   /// True once the handler's first call has returned.
   [[nodiscard]] bool is_loaded() const { return is_loaded_; }
@@ -46,14 +40,12 @@ class PrefixMirror {
   [[nodiscard]] Revision get_revision_offset() const;
 
  private:
-  Detached follow_prefix(Revision first_revision);
+  Detached follow_prefix();
   Future<Result<std::string>> read_history_id();
   Future<Error> start_watch(Revision after_revision, KeyValueStore::WatchHandler handler);
   /// Resolves when the watch ends, with kNotFound if the listing was not complete by then.
   Future<Error> watch_and_list(std::string history_id);
-  Future<Status> list_prefix(std::string history_id, Revision revision = 0);
-  /// Resolves with true if the keys were listed as set_relisting_revision() asks.
-  Future<bool> relist_prefix();
+  Future<Status> list_prefix(std::string history_id);
   void apply_changes(const std::vector<WatchEvent>& events);
   void apply_events(const std::vector<WatchEvent>& events, Revision revision);
 
@@ -61,13 +53,14 @@ class PrefixMirror {
   std::string prefix_;
   KeyValueStore::WatchHandler handler_;
   Resumption resumption_;
-  std::function<Revision()> get_relisting_revision_ = [] { return 0; };
-  Time next_relisting_time_ = Time::min();
+  size_t page_size_;
   std::unordered_map<std::string, Revision> key_revisions_;
   std::string history_id_;
   std::set<std::string> former_history_ids_;
   /// Of kHistoryIdKey at its last read.
   Revision history_id_revision_ = 0;
+  /// etcd's revision at that read.
+  Revision etcd_revision_ = 0;
   Promise<Error> watch_end_;
   /// Counts the watches that have ended.
   uint64_t watch_count_ = 0;

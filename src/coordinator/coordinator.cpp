@@ -1,12 +1,12 @@
 #include "coordinator/coordinator.h"
 
 #include "cluster/commit_relay.h"
+#include "cluster/keys.h"
 #include "cluster/relay.h"
 #include "coordinator/downloads/download_api.h"
 #include "coordinator/downloads/take_api.h"
 #include "coordinator/http/cluster_api.h"
 #include "coordinator/http/request_forwarder.h"
-#include "coordinator/rooms/history_compaction.h"
 #include "coordinator/rooms/room_api.h"
 #include "coordinator/uploads/upload_api.h"
 #include "web/assets.h"
@@ -25,12 +25,11 @@ class CoordinatorService final : public Coordinator {
         directory_(directory),
         store_(store::create_store_client(environment)),
         authenticator_(environment.scheduler, options),
-        feed_(environment.scheduler),
-        barrier_(environment),
-        index_(environment, feed_, barrier_),
+        feed_(environment, directory),
+        barrier_(environment, cluster::kRoomBarrierKey),
+        index_(environment, barrier_),
         roster_(environment, directory, index_),
-        feed_service_(environment, directory, roster_, feed_, barrier_),
-        indexers_(environment, directory, roster_, index_),
+        indexers_(environment, directory, index_, feed_),
         locator_(environment.scheduler, index_, indexers_),
         monitor_(environment, directory, indexers_),
         creation_keys_(environment),
@@ -38,12 +37,11 @@ class CoordinatorService final : public Coordinator {
         admission_(environment, directory, index_, creation_keys_, placer_),
         recovery_(environment, directory, monitor_, index_, placer_, *store_),
         room_router_(environment, monitor_, locator_, recovery_),
-        room_eraser_(environment, index_, room_router_),
+        room_eraser_(environment, index_, feed_, room_router_),
         take_reader_(environment.scheduler, environment.key_value_store, *store_),
         cluster_api_(environment, directory, monitor_, index_, *store_, roster_,
                      [this] { return is_overloaded(); }),
-        room_api_(environment, authenticator_, admission_, room_router_, index_, monitor_,
-                  feed_service_),
+        room_api_(environment, authenticator_, admission_, room_router_, index_, monitor_, feed_),
         take_api_(environment.scheduler, authenticator_, room_eraser_, *store_, take_reader_),
         download_api_(environment.scheduler, take_reader_, std::move(options.render_workers)),
         upload_api_(environment.scheduler, environment.key_value_store, take_reader_, *store_,
@@ -61,8 +59,6 @@ class CoordinatorService final : public Coordinator {
     });
     serve_forwarded_requests(indexers_, std::bind_front(&CoordinatorService::handle_request, this));
     cluster::serve_relayed_commits(environment, directory);
-    run_history_compaction(environment, indexers_, index_);
-    compact_to_checkpoint(environment, index_);
   }
 
   Future<http::Response> handle_request(http::Request request) override {
@@ -80,7 +76,7 @@ class CoordinatorService final : public Coordinator {
   [[nodiscard]] bool is_ready() const override {
     if (!directory_.is_connected()) return false;
     if (indexers_.is_delegating()) return indexers_.have_indexers_started();
-    return feed_service_.has_earlier_events() && !barrier_.is_behind();
+    return index_.is_loaded() && feed_.is_loaded() && !barrier_.is_behind() && !feed_.is_behind();
   }
 
   Future<> drain() override {
@@ -138,7 +134,6 @@ class CoordinatorService final : public Coordinator {
   IndexBarrier barrier_;
   RoomIndex index_;
   NodeRoster roster_;
-  FeedService feed_service_;
   IndexerClient indexers_;
   RoomLocator locator_;
   MixerMonitor monitor_;

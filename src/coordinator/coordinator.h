@@ -40,7 +40,7 @@ class Coordinator {
   virtual Future<http::Response> handle_request(http::Request request) = 0;
   /// True if etcd is reachable, and the rooms and events are loaded and current.
   [[nodiscard]] virtual bool is_ready() const = 0;
-  /// Resolves once the other indexers have the events, or are not expected to get them.
+  /// Resolves once the other indexers are loaded, or are not expected to be.
   virtual Future<> drain() = 0;
   virtual void collect_metrics(Metrics& metrics) const = 0;
 };

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "cluster/feed_events.h"
 #include "cluster/key_claim.h"
 #include "cluster/keys.h"
 #include "cluster/relay.h"
@@ -100,18 +101,23 @@ class TestMixer : public TestNode {
     endpoint.set_id(directory.get_self().incarnation());
     endpoint.set_node_id(directory.get_self().id());
     room_seats[state.room_id()] = state.settings().seat_count();
-    const auto revision = co_await write_record(room, claims);
+    const auto revision = co_await write_record(room, cluster::get_feed_position(state), claims);
     if (revision) co_return state;
     room_seats.erase(state.room_id());
     co_return revision.error();
   }
 
   Future<Result<cluster::Revision>> write_record(const VersionedRecord& room,
+                                                 cluster::FeedPosition stored_position,
                                                  const cluster::Transaction& claims) {
     const std::string key = cluster::get_room_key(room.record.state().room_id());
-    if (room.record.state().is_closed()) return node.key_value_store.commit({.deletes = {key}});
     cluster::Transaction transaction = claims;
     transaction.conditions.push_back({key, room.revision});
+    cluster::add_room_events(room.revision, stored_position, room.record, transaction);
+    if (room.record.state().is_closed()) {
+      transaction.deletes.push_back(key);
+      return node.key_value_store.commit(transaction);
+    }
     transaction.puts.push_back({key, room.record.SerializeAsString()});
     sent_writes.push_back(transaction);
     return node.key_value_store.commit(transaction);
@@ -139,12 +145,13 @@ class TestMixer : public TestNode {
     for (const pb::RoomEvent& event : room->record.recent_events()) {
       if (event.command().id() == request.command().id()) co_return event;
     }
+    const cluster::FeedPosition position = cluster::get_feed_position(room->record.state());
     pb::RoomEvent& event = *room->record.add_recent_events();
     event.set_sequence(room->record.state().sequence() + 1);
     *event.mutable_command() = request.command();
     protocol::apply_event(*room->record.mutable_state(), event);
     const cluster::Transaction no_claims;
-    const auto revision = co_await write_record(*room, no_claims);
+    const auto revision = co_await write_record(*room, position, no_claims);
     if (!revision) co_return revision.error();
     if (room->record.state().is_closed()) room_seats.erase(request.room_id());
     co_return event;

@@ -368,7 +368,7 @@ TEST(RealProcessEtcdWatchTest, WatchThatKeepsUpPassesJumpsOfRevisions) {
   for (int count = 0; count < 300; ++count) {
     ASSERT_TRUE(etcd.wait_for(etcd.store.commit({.puts = {{"other"}}})));
     expected_revisions.push_back(
-        *etcd.wait_for(etcd.store.commit({.puts = {{cluster::kErasureKey}}})));
+        *etcd.wait_for(etcd.store.commit({.puts = {{cluster::kRoomBarrierKey}}})));
   }
   for (int step = 0; step < 3000 && revisions != expected_revisions && !end.is_ready(); ++step)
     etcd.wait_for(etcd.loop.sleep_for(10ms));

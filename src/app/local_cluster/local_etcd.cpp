@@ -163,7 +163,7 @@ std::vector<std::string> LocalEtcd::get_command(const Member& member) const {
       fmt::format("--initial-cluster={}", fmt::join(peers, ",")),
       "--pre-vote",
       "--strict-reconfig-check=false",
-      "--auto-compaction-retention=1h",
+      "--auto-compaction-retention=5m",
       "--experimental-watch-progress-notify-interval=10s",
       "--quota-backend-bytes=8000000000",
       "--snapshot-count=2000",

@@ -170,8 +170,9 @@ Status run_node(const NodeConfig& config, Platform& platform) {
                                               ? etcd::EtcdStore::kCoordinatorLinger
                                               : Duration());
   cluster::UpgradingStore upgrading_store(loop, etcd_store);
-  cluster::EncryptingStore encrypting_store(upgrading_store, random, *secrets,
-                                            {cluster::kRoomPrefix, store::kSealPrefix});
+  cluster::EncryptingStore encrypting_store(
+      upgrading_store, random, *secrets,
+      {cluster::kRoomPrefix, cluster::kEventSegmentPrefix, store::kSealPrefix});
   const Environment environment{platform.get_scheduler(), random, transport,
                                 platform.wrap_key_value_store(encrypting_store)};
   cluster::NodeDirectory directory(environment, *record);

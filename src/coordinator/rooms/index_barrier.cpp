@@ -1,41 +1,37 @@
 #include "coordinator/rooms/index_barrier.h"
 
-#include "cluster/keys.h"
-
 namespace cuckoo::coordinator {
 namespace {
 
 constexpr Duration kWatchDeliveryTimeout = 1500ms;
 
 Error make_stale_index_error(const std::string& reason) {
-  return {ErrorCode::kUnavailable, "this coordinator's room index may be out of date: " + reason};
+  return {ErrorCode::kUnavailable, "this coordinator's index may be out of date: " + reason};
 }
 
 }  // namespace
 
-void IndexBarrier::record_progress(cluster::Revision revision, cluster::Revision erasure_revision) {
-  erasure_revision_ = erasure_revision;
+void IndexBarrier::record_progress(const std::vector<cluster::WatchEvent>& changes,
+                                   cluster::Revision revision) {
+  for (const cluster::WatchEvent& change : changes) {
+    if (change.entry.key == key_) key_revision_ = change.is_deleted ? 0 : change.entry.revision;
+  }
   if (std::exchange(revision_, revision) == 0) send_heartbeats();
-  for (const Scope scope : {Scope::kErasures, Scope::kAllWrites}) {
+  for (const Scope scope : {Scope::kBarriers, Scope::kAllWrites}) {
     const auto awaited = awaited_revisions_.find(scope);
     if (awaited != awaited_revisions_.end() && awaited->second.first <= revision)
       awaited_revisions_.extract(awaited).mapped().second.resolve(true);
   }
 }
 
-void IndexBarrier::mark_behind() {
-  is_behind_ = true;
-  await_watch(Scope::kAllWrites);
-}
-
 Detached IndexBarrier::send_heartbeats() {
   for (;;) {
-    const cluster::Revision previous_revision = erasure_revision_;
+    const cluster::Revision previous_revision = key_revision_;
     co_await environment_.scheduler.sleep_for(kHeartbeatInterval);
     // While etcd is healthy, another indexer's heartbeat serves this one too.
     const bool is_healthy =
         !is_behind_ && commit_latency_ && *commit_latency_ < kHeartbeatInterval / 2;
-    if (erasure_revision_ == previous_revision || !is_healthy)
+    if (key_revision_ == previous_revision || !is_healthy)
       std::ignore = co_await await_watch(Scope::kAllWrites);
   }
 }
@@ -62,7 +58,7 @@ Detached IndexBarrier::serve_queue(Scope scope) {
 
 Future<Status> IndexBarrier::run_barrier(Scope scope) {
   const bool is_write = scope == Scope::kAllWrites;
-  const cluster::Revision min_revision = is_write ? revision_ + 1 : erasure_revision_;
+  const cluster::Revision min_revision = is_write ? revision_ + 1 : key_revision_;
   auto call = is_write ? write_key() : read_key_revision();
   const Result<cluster::Revision> revision = co_await call;
   if (!revision) co_return make_stale_index_error(revision.error().message);
@@ -83,14 +79,14 @@ Future<Status> IndexBarrier::run_barrier(Scope scope) {
 }
 
 Future<Result<cluster::Revision>> IndexBarrier::read_key_revision() const {
-  const auto entry = co_await environment_.key_value_store.get(cluster::kErasureKey);
+  const auto entry = co_await environment_.key_value_store.get(key_);
   if (!entry) co_return entry.error();
   co_return entry->revision;
 }
 
 Future<Result<cluster::Revision>> IndexBarrier::write_key() {
   const Time start_time = environment_.scheduler.now();
-  const cluster::Transaction write{.puts = {{cluster::kErasureKey}}};
+  const cluster::Transaction write{.puts = {{key_}}};
   Result<cluster::Revision> revision = co_await environment_.key_value_store.commit(write);
   // A change of etcd member fails a write that is under way.
   if (!revision && environment_.scheduler.now() - start_time < cluster::KeyValueStore::kTimeout / 2)

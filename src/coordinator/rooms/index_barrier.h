@@ -6,25 +6,24 @@
 
 namespace cuckoo::coordinator {
 
-/// Proves that the watch of the room records is current, which a renewed lease does not: it reads
-/// or writes cluster::kErasureKey, and waits for the watch to deliver that key's revision.
-/// Concurrent callers share one call to etcd.
+/// Proves that a watch is current, which a renewed lease does not: it reads or writes an empty key
+/// under the watched prefix, and waits for the watch to deliver that key's revision. Concurrent
+/// callers share one call to etcd.
 class IndexBarrier {
  public:
-  /// What the watch must have delivered of the writes that completed before the call.
-  enum class Scope { kErasures, kAllWrites };
+  /// What the watch must have delivered of the writes that completed before the call: those up to
+  /// any coordinator's last barrier of kAllWrites, or all.
+  enum class Scope { kBarriers, kAllWrites };
 
   static constexpr Duration kHeartbeatInterval = 1s;
 
-  explicit IndexBarrier(Environment environment) : environment_(environment) {}
+  IndexBarrier(Environment environment, std::string key)
+      : environment_(environment), key_(std::move(key)) {}
 
   /// Call after each change of the index. The first call starts the heartbeats.
-  void record_progress(cluster::Revision revision, cluster::Revision erasure_revision);
+  void record_progress(const std::vector<cluster::WatchEvent>& changes, cluster::Revision revision);
 
-  /// Sets is_behind() until the watch has delivered a new write.
-  void mark_behind();
-
-  /// Fails with kUnavailable. kErasures costs a read, and kAllWrites a commit.
+  /// Fails with kUnavailable. kBarriers costs a read, and kAllWrites a commit.
   Future<Status> await_watch(Scope scope);
 
   /// True if the watch did not deliver the last awaited revision in time.
@@ -46,9 +45,10 @@ class IndexBarrier {
   Future<Result<cluster::Revision>> write_key();
 
   Environment environment_;
+  std::string key_;
   /// 0 until the index is loaded.
   cluster::Revision revision_ = 0;
-  cluster::Revision erasure_revision_ = 0;
+  cluster::Revision key_revision_ = 0;
   std::map<Scope, Queue> queues_;
   /// By scope, the revision that its running barrier waits for.
   std::map<Scope, std::pair<cluster::Revision, Promise<bool>>> awaited_revisions_;

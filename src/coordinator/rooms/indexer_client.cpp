@@ -3,35 +3,29 @@
 #include <algorithm>
 
 #include "base/log.h"
-#include "coordinator/rooms/replay_revision.h"
 
 namespace cuckoo::coordinator {
 namespace {
 constexpr Duration kRegistrationPollInterval = 10ms;
 constexpr Duration kRolePollInterval = 250ms;
-constexpr Duration kHealthCallTimeout = 200ms;
 constexpr Duration kHandoverPollInterval = 50ms;
-/// Outlasts the lease of a dead successor, and the next one's copy of the events.
+/// Outlasts the lease of a dead successor, and the next one's listing.
 constexpr Duration kHandoverTimeout = 15s;
 }  // namespace
 
 IndexerClient::IndexerClient(Environment environment, const cluster::NodeDirectory& directory,
-                             const NodeRoster& roster, RoomIndex& index)
+                             RoomIndex& index, EventFeed& feed)
     : environment_(environment),
       directory_(directory),
-      roster_(roster),
       index_(index),
+      feed_(feed),
       roles_(directory),
       selection_(directory.get_self().incarnation()) {
-  environment.transport.set_handler<pb::IndexerHealthRequest>(
-      [this](const pb::IndexerHealthRequest&) {
-        pb::IndexerHealth health;
-        health.set_index_revision(index_.get_revision());
-        if (!index_.is_loaded() || directory_.is_connected())
-          return make_ready_future(Result(health));
-        return make_ready_future<Result<pb::IndexerHealth>>(
-            Error{ErrorCode::kUnavailable, "this indexer cannot reach etcd"});
-      });
+  environment.transport.set_handler<pb::IndexerLoadedRequest>([this](const auto&) {
+    if (index_.is_loaded() && feed_.is_loaded()) return make_ready_future(Result(pb::Empty()));
+    return make_ready_future<Result<pb::Empty>>(
+        Error{ErrorCode::kUnavailable, "the rooms and events are not loaded yet"});
+  });
   follow_role();
 }
 
@@ -45,29 +39,8 @@ Detached IndexerClient::follow_role() {
                                                              : kRegistrationPollInterval);
   }
   if (has_delegated_) log_info("this coordinator is now an indexer");
-  while (!roster_.is_loaded()) co_await environment_.scheduler.sleep_for(kRegistrationPollInterval);
-  const cluster::Revision first_revision = co_await choose_first_revision();
-  index_.start_watch(first_revision);
-}
-
-Future<cluster::Revision> IndexerClient::choose_first_revision() {
-  bool has_disconnected_indexer = roster_.has_absent_coordinator(Duration::max());
-  cluster::Revision peer_revision = 0;
-  const pb::IndexerHealthRequest request;
-  const std::vector<std::string> addresses = roles_.list_indexers();
-  for (const std::string& address : addresses) {
-    if (address == directory_.get_self().rpc_address()) continue;
-    const Result<pb::IndexerHealth> health =
-        co_await environment_.transport.call<pb::IndexerHealth>(address, request,
-                                                                kHealthCallTimeout);
-    has_disconnected_indexer |= !health;
-    if (health) peer_revision = std::max(peer_revision, health->index_revision());
-  }
-  if (has_disconnected_indexer) {
-    const cluster::Revision replay_revision = co_await find_replay_revision(environment_);
-    if (replay_revision != 0) co_return replay_revision;
-  }
-  co_return peer_revision;
+  index_.start_watch();
+  feed_.start_watch();
 }
 
 Detached IndexerClient::await_indexers() {
@@ -91,14 +64,14 @@ Future<> IndexerClient::await_successors() {
 }
 
 Future<bool> IndexerClient::check_indexers() {
-  const pb::EventHistoryRequest request;
-  std::vector<Future<Result<pb::EventHistory>>> replies;
+  const pb::IndexerLoadedRequest request;
+  std::vector<Future<Result<pb::Empty>>> replies;
   for (const std::string& address : roles_.list_indexers())
-    replies.push_back(environment_.transport.call<pb::EventHistory>(address, request, 1s));
+    replies.push_back(environment_.transport.call<pb::Empty>(address, request, 1s));
   bool have_all_started = true;
   for (auto& reply : replies) {
-    const Result<pb::EventHistory> history = co_await reply;
-    have_all_started &= history.has_error(ErrorCode::kNotFound);
+    const Result<pb::Empty> answer = co_await reply;
+    have_all_started &= static_cast<bool>(answer);
   }
   co_return have_all_started;
 }

@@ -1,27 +1,27 @@
 #pragma once
 
 #include "cluster/coordinator_roles.h"
+#include "coordinator/events/event_feed.h"
 #include "coordinator/rooms/room_index.h"
-#include "coordinator/status/node_roster.h"
 
 namespace cuckoo::coordinator {
 
-/// Starts this coordinator's RoomIndex once it is chosen as an indexer, which it then stays until
-/// it exits. Until then, it calls the indexers instead, so that the cluster decodes each write and
-/// polls each mixer a constant number of times (journal/coordinator.md).
+/// Starts this coordinator's RoomIndex and EventFeed once it is chosen as an indexer, which it then
+/// stays until it exits. Until then, it calls the indexers instead, so that the cluster decodes
+/// each write and polls each mixer a constant number of times (journal/coordinator.md).
 class IndexerClient {
  public:
-  IndexerClient(Environment environment, const cluster::NodeDirectory& directory,
-                const NodeRoster& roster, RoomIndex& index);
+  IndexerClient(Environment environment, const cluster::NodeDirectory& directory, RoomIndex& index,
+                EventFeed& feed);
 
   /// True if this coordinator started as no indexer, and has not loaded an index since.
   [[nodiscard]] bool is_delegating() const { return has_delegated_ && !index_.is_loaded(); }
-  /// True once every indexer has had the earlier events. This process's predecessor may have been
-  /// an indexer, whose successor must copy them before the next coordinator stops.
+  /// True once every indexer has been loaded. This process's predecessor may have been
+  /// an indexer, whose successor must be loaded before the next coordinator stops.
   [[nodiscard]] bool have_indexers_started() const { return have_indexers_started_; }
 
   /// Call once this coordinator is marked as draining. Resolves when the indexers that replace it
-  /// have the earlier events, when etcd is unreachable, or after a timeout.
+  /// are loaded, when etcd is unreachable, or after a timeout.
   Future<> await_successors();
 
   /// Calls one indexer with an idempotent request. After a failure, the next call uses another.
@@ -53,17 +53,14 @@ class IndexerClient {
 
  private:
   Detached follow_role();
-  /// Resolves with a revision that another indexer's feed has reached, or with 0. That indexer can
-  /// then copy the later events from this one, whenever it loses etcd.
-  Future<cluster::Revision> choose_first_revision();
   Detached await_indexers();
-  /// Resolves with true if every indexer has the earlier events.
+  /// Resolves with true if every indexer is loaded.
   Future<bool> check_indexers();
 
   Environment environment_;
   const cluster::NodeDirectory& directory_;
-  const NodeRoster& roster_;
   RoomIndex& index_;
+  EventFeed& feed_;
   cluster::CoordinatorRoles roles_;
   uint64_t selection_;
   bool has_delegated_ = false;

@@ -38,7 +38,7 @@ TEST_F(IndexerTest, OnlyThreeCoordinatorsWatchTheRoomsAndPollTheMixers) {
   world.run_for(2s);
   EXPECT_EQ(list_indexers(), origins);
   EXPECT_TRUE(coordinators[kDelegatingOrigin]->service->is_ready());
-  EXPECT_EQ(simulation.etcd.count_watches(kDelegatingOrigin) + 1,
+  EXPECT_EQ(simulation.etcd.count_watches(kDelegatingOrigin) + 2,
             simulation.etcd.count_watches(origins[0]));
   size_t& poll_count = mixers["mixer-0"]->load_request_count = 0;
   world.run_for(10s);

@@ -76,7 +76,7 @@ Error make_rate_error(std::string_view what, int per_second) {
 
 RoomApi::RoomApi(Environment environment, const Authenticator& authenticator,
                  RoomAdmission& admission, RoomRouter& room_router, const RoomIndex& index,
-                 const MixerMonitor& monitor, FeedService& feed)
+                 const MixerMonitor& monitor, EventFeed& feed)
     : environment_(environment),
       authenticator_(authenticator),
       admission_(admission),
@@ -273,12 +273,8 @@ ApiReply RoomApi::list_events(ApiRequest request) {
   if (!limit) co_return limit.error();
   const Result<int64_t> wait_s = request.get_integer("wait_s", 0, 25, 0);
   if (!wait_s) co_return wait_s.error();
-  const std::string cursor_text = request.get_text("cursor");
-  const auto cursor = api::parse_number<cluster::Revision>(cursor_text);
-  if (!cursor && !cursor_text.empty()) {
-    co_return Error{ErrorCode::kInvalidArgument, "cursor is not from a page of events"};
-  }
-  const Result<api::EventPage> page = co_await feed_.read_events(cursor, *limit, *wait_s * 1s);
+  const Result<api::EventPage> page =
+      co_await feed_.read_events(request.get_text("cursor"), *limit, *wait_s * 1s);
   if (!page) co_return page.error();
   co_return api::make_json_response(*page);
 }

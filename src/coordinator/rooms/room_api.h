@@ -1,8 +1,8 @@
 #pragma once
 
+#include "coordinator/events/event_feed.h"
 #include "coordinator/http/api_router.h"
 #include "coordinator/http/rate_limiter.h"
-#include "coordinator/rooms/feed_service.h"
 #include "coordinator/rooms/room_admission.h"
 #include "coordinator/rooms/room_router.h"
 
@@ -13,7 +13,7 @@ class RoomApi {
  public:
   RoomApi(Environment environment, const Authenticator& authenticator, RoomAdmission& admission,
           RoomRouter& room_router, const RoomIndex& index, const MixerMonitor& monitor,
-          FeedService& feed);
+          EventFeed& feed);
 
   void add_routes(ApiRouter& router);
 
@@ -34,7 +34,7 @@ class RoomApi {
   RoomRouter& room_router_;
   const RoomIndex& index_;
   const MixerMonitor& monitor_;
-  FeedService& feed_;
+  EventFeed& feed_;
   RateLimiter member_join_limiter_;
   RateLimiter member_command_limiter_;
   RateLimiter room_command_limiter_;

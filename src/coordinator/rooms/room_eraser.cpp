@@ -35,7 +35,7 @@ Future<Result<bool>> RoomEraser::erase_user(std::string user_id, std::vector<Roo
     const bool is_erased = co_await erasure;
     is_complete &= is_erased;
   }
-  const Status status = co_await index_.erase_user_events(user_id);
+  const Status status = co_await feed_.erase_user(user_id);
   if (!status) co_return Error{ErrorCode::kUnknownOutcome, status.error().message};
   co_return is_complete;
 }

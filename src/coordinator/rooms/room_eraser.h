@@ -15,8 +15,8 @@ class RoomEraser {
     bool is_active = false;
   };
 
-  RoomEraser(Environment environment, const RoomIndex& index, RoomRouter& router)
-      : environment_(environment), index_(index), router_(router) {}
+  RoomEraser(Environment environment, const RoomIndex& index, EventFeed& feed, RoomRouter& router)
+      : environment_(environment), index_(index), feed_(feed), router_(router) {}
 
   /// Changes nothing. Fails with kUnavailable unless the index is current.
   Future<Result<UserRooms>> find_user_rooms(std::string user_id);
@@ -29,6 +29,7 @@ class RoomEraser {
 
   Environment environment_;
   const RoomIndex& index_;
+  EventFeed& feed_;
   RoomRouter& router_;
   Semaphore scan_permit_{environment_.scheduler, 1};
   /// Leaves most of the router's deliveries to commands and joins.

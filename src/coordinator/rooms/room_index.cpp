@@ -4,6 +4,7 @@
 
 #include "base/log.h"
 #include "cluster/keys.h"
+#include "protocol/instance_hash.h"
 #include "protocol/record_users.h"
 #include "protocol/room_state.h"
 
@@ -12,6 +13,10 @@ namespace {
 
 bool is_valid_state(const pb::RoomState& state) {
   return !state.placement().mixers().empty() && !state.segments().empty();
+}
+
+uint32_t hash_event_user(const std::string& user_id) {
+  return static_cast<uint32_t>(protocol::hash_instance(user_id, 0));
 }
 
 void add_event_user(const std::string& user_id, std::vector<uint32_t>& hashes) {
@@ -50,13 +55,10 @@ bool RoomIndex::Entry::may_have_user_id(const std::string& user_id) const {
          protocol::has_user_id(parse_record(), user_id);
 }
 
-void RoomIndex::start_watch(cluster::Revision first_revision) {
-  first_revision_ = first_revision;
+void RoomIndex::start_watch() {
   mirror_ = std::make_unique<cluster::PrefixMirror>(
       environment_, cluster::kRoomPrefix, std::bind_front(&RoomIndex::apply_changes, this),
-      cluster::PrefixMirror::Resumption::kReplay, first_revision);
-  mirror_->set_relisting_revision(
-      [this] { return feed_.make_later_events_request().after_revision(); });
+      cluster::PrefixMirror::Resumption::kReplay);
 }
 
 RoomIndex::Entry* RoomIndex::find_room(RoomId room_id) {
@@ -98,43 +100,16 @@ bool RoomIndex::may_restore_user_id(const std::string& user_id) const {
   });
 }
 
-Future<Status> RoomIndex::erase_user_events(std::string user_id) const {
-  // Watches deliver the first value, and the second removes it from etcd's current state.
-  const std::array values{std::move(user_id), std::string()};
-  for (const std::string& value : values) {
-    const cluster::Transaction update{.puts = {{cluster::kErasureKey, value}}};
-    const Result<cluster::Revision> revision = co_await environment_.key_value_store.commit(update);
-    if (!revision) co_return revision.error();
-  }
-  co_return Status();
-}
-
-void RoomIndex::apply_erasure(const cluster::WatchEvent& change) {
-  erasure_revision_ = change.is_deleted ? 0 : change.entry.revision;
-  if (!change.entry.value.empty()) feed_.erase_user(change.entry.value, change.entry.revision);
-}
-
 void RoomIndex::apply_changes(const std::vector<cluster::WatchEvent>& changes) {
   const bool is_listing = mirror_->is_listing();
-  if (mirror_->is_replacement())
-    replaced_ = {rooms_, {}, feed_.get_end_revision(), restore_revision_};
-  for (const cluster::WatchEvent& change : changes) {
-    if (!change.entry.key.starts_with(cluster::kRevisionPrefix)) {
-      apply_change(change, is_listing);
-    } else if (const auto event = derive_revision_event(change.entry.key);
-               event && change.is_deleted && !is_listing) {
-      feed_.append_event(change.entry.revision, *event);
-    }
-  }
+  if (mirror_->is_replacement()) replaced_ = {rooms_, {}, applied_revision_, restore_revision_};
+  for (const cluster::WatchEvent& change : changes) apply_change(change, is_listing);
   if (is_listing) {
     std::erase_if(replaced_.rooms,
                   [this](const auto& room) { return !rooms_.contains(room.first); });
-    feed_.restart_history(mirror_->get_revision(), mirror_->get_revision_offset());
-  } else {
-    feed_.publish_events(mirror_->get_revision());
   }
-  barrier_.record_progress(mirror_->get_revision(), erasure_revision_);
-  if (is_listing && mirror_->get_revision() == first_revision_) barrier_.mark_behind();
+  applied_revision_ = mirror_->get_revision();
+  barrier_.record_progress(changes, applied_revision_);
 }
 
 // Most of a record is old events, which are hundreds of small messages.
@@ -152,7 +127,9 @@ bool RoomIndex::parse_change(const std::string& bytes, uint32_t known_sequence) 
 }
 
 void RoomIndex::apply_change(const cluster::WatchEvent& change, bool is_listing) {
-  if (change.entry.key == cluster::kErasureKey) return apply_erasure(change);
+  if (change.entry.key == cluster::kRoomBarrierKey ||
+      change.entry.key.starts_with(cluster::kRevisionPrefix))
+    return;
   if (change.entry.key == cluster::kRestoreKey) {
     if (!is_listing) replaced_ = {};
     restore_revision_ = change.is_deleted ? 0 : change.entry.revision;
@@ -161,18 +138,11 @@ void RoomIndex::apply_change(const cluster::WatchEvent& change, bool is_listing)
   const Result<RoomId> room_id =
       parse_room_id(std::string_view(change.entry.key).substr(cluster::kRoomPrefix.size()));
   Entry* entry = room_id ? find_room(*room_id) : nullptr;
-  const auto position = entry != nullptr ? std::optional(entry->position) : std::nullopt;
-  const uint32_t known_sequence = position ? position->sequence : 0;
+  const uint32_t known_sequence = entry != nullptr ? entry->position.sequence : 0;
   if (!room_id ||
       (!change.is_deleted && !parse_change(change.entry.value, is_listing ? 0 : known_sequence))) {
     log_error("ignoring the malformed room record of etcd revision {}", change.entry.revision);
     return;
-  }
-  if (!is_listing && (entry != nullptr || !change.is_deleted)) {
-    for (const api::Event& event : change.is_deleted ? derive_deletion_events(entry->parse_record())
-                                                     : derive_events(position, changed_record_)) {
-      feed_.append_event(change.entry.revision, event);
-    }
   }
   if (!is_listing && replaced_.rooms.erase(*room_id) != 0) replaced_.changed_rooms.insert(*room_id);
   if (change.is_deleted) {
@@ -187,7 +157,7 @@ void RoomIndex::apply_change(const cluster::WatchEvent& change, bool is_listing)
   outline_.SerializeAsString().swap(entry->record_bytes);
   const pb::RoomState& state = changed_record_.state();
   entry->revision = change.entry.revision;
-  entry->position = get_feed_position(state);
+  entry->position = cluster::get_feed_position(state);
   entry->primary_id = state.placement().mixers(0).id();
   entry->primary_node_id = state.placement().mixers(0).node_id();
   entry->confirmed_at = is_listing ? Time::min() : environment_.scheduler.now();

@@ -4,10 +4,10 @@
 #include <optional>
 
 #include "base/ids.h"
+#include "cluster/feed_events.h"
 #include "cluster/prefix_mirror.h"
-#include "coordinator/rooms/event_feed.h"
+#include "coordinator/coordinator.pb.h"
 #include "coordinator/rooms/index_barrier.h"
-#include "coordinator/rooms/room_events.h"
 #include "protocol/records.pb.h"
 
 namespace cuckoo::coordinator {
@@ -22,7 +22,6 @@ struct VersionedRecord {
 Future<Result<VersionedRecord>> read_room_record(cluster::KeyValueStore& store, RoomId room_id);
 
 /// A copy of every room's state and open takes that trails etcd by the delay of a watch.
-/// It publishes each change to the event feed.
 class RoomIndex {
  public:
   /// The record stays serialized: parsed, it is about 60 allocations, each a cache miss to replace.
@@ -36,7 +35,7 @@ class RoomIndex {
     /// Of the last users that events have named, the newest last.
     std::vector<uint32_t> event_user_hashes;
     cluster::Revision revision = 0;
-    FeedPosition position;
+    cluster::FeedPosition position;
     uint32_t primary_id = 0;
     std::string primary_node_id;
     /// When a mixer was last known to hold the room.
@@ -45,12 +44,11 @@ class RoomIndex {
     std::optional<Time> lost_since;
   };
 
-  RoomIndex(Environment environment, EventFeed& feed, IndexBarrier& barrier)
-      : environment_(environment), feed_(feed), barrier_(barrier) {}
+  RoomIndex(Environment environment, IndexBarrier& barrier)
+      : environment_(environment), barrier_(barrier) {}
 
-  /// Call at most once. Until then, the index is empty. The feed starts at `first_revision`, or
-  /// with 0 at the newest revision.
-  void start_watch(cluster::Revision first_revision = 0);
+  /// Call at most once. Until then, the index is empty.
+  void start_watch();
 
   [[nodiscard]] bool is_loaded() const { return mirror_ && mirror_->is_loaded(); }
   [[nodiscard]] const std::map<RoomId, Entry>& get_rooms() const { return rooms_; }
@@ -66,10 +64,8 @@ class RoomIndex {
   /// True if a room's record is from a backup of etcd, and the later one that it may continue from
   /// holds `user_id`.
   [[nodiscard]] bool may_restore_user_id(const std::string& user_id) const;
-  /// An answer from the index or the feed must pass it first.
+  /// An answer from the index must pass it first.
   [[nodiscard]] IndexBarrier& get_barrier() const { return barrier_; }
-  /// Removes the user's id from the events so far, in the feed of every indexer.
-  Future<Status> erase_user_events(std::string user_id) const;
 
  private:
   struct ReplacedIndex {
@@ -82,16 +78,13 @@ class RoomIndex {
 
   void apply_changes(const std::vector<cluster::WatchEvent>& changes);
   void apply_change(const cluster::WatchEvent& change, bool is_listing);
-  void apply_erasure(const cluster::WatchEvent& change);
   /// Fills `outline_`, and `changed_record_` with the state and the events after `known_sequence`.
   bool parse_change(const std::string& bytes, uint32_t known_sequence);
 
   Environment environment_;
-  EventFeed& feed_;
   IndexBarrier& barrier_;
   std::map<RoomId, Entry> rooms_;
-  cluster::Revision first_revision_ = 0;
-  cluster::Revision erasure_revision_ = 0;
+  cluster::Revision applied_revision_ = 0;
   cluster::Revision restore_revision_ = 0;
   /// The index as it was when etcd was last replaced.
   ReplacedIndex replaced_;

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/log.h"
+#include "cluster/feed_events.h"
 #include "cluster/keys.h"
 #include "coordinator/timeout.h"
 
@@ -112,7 +113,8 @@ Future<Result<pb::RecoverRoomRequest>> RoomRecovery::prepare_recovery(VersionedR
   if (indexed ? indexed->has_record() : may_be_live(room.record))
     co_return make_replacement_request(indexed ? indexed->record() : room.record);
   const std::string key = cluster::get_room_key(room_id);
-  const cluster::Transaction deletion{.conditions = {{key, revision}}, .deletes = {key}};
+  cluster::Transaction deletion{.conditions = {{key, revision}}, .deletes = {key}};
+  cluster::add_room_deletion_events(revision, room.record, deletion);
   const auto deletion_revision = co_await environment_.key_value_store.commit(deletion);
   if (deletion_revision)
     log_info("closed room {}, which only a backup of etcd had", format_room_id(room_id));

@@ -33,25 +33,6 @@ std::vector<std::string> NodeRoster::list_other_coordinators() const {
   return addresses;
 }
 
-bool NodeRoster::has_absent_coordinator(Duration max_absence) const {
-  return std::ranges::any_of(records_, [&](const auto& entry) {
-    const auto absence = absences_.find(entry.first);
-    return entry.second.role() == pb::NODE_ROLE_COORDINATOR &&
-           directory_.find_node(entry.first) == nullptr &&
-           (absence == absences_.end() || absence->second < max_absence);
-  });
-}
-
-void NodeRoster::update_absences() {
-  if (!directory_.is_connected()) return;
-  std::map<std::string, Duration> absences;
-  for (const auto& [node_id, record] : records_) {
-    if (directory_.find_node(node_id) == nullptr)
-      absences[node_id] = absences_[node_id] + kPingInterval;
-  }
-  absences_ = std::move(absences);
-}
-
 Future<Status> NodeRoster::retire_node(std::string node_id) {
   const cluster::Transaction removal{
       .conditions = {{cluster::kNodePrefix + node_id, 0}},
@@ -89,7 +70,6 @@ Detached NodeRoster::ping_nodes() {
   const pb::PingRequest request;
   for (;;) {
     Future<> next_round = environment_.scheduler.sleep_for(kPingInterval);
-    update_absences();
     std::vector<std::pair<uint64_t, Future<Result<pb::PingRequest>>>> replies;
     for (const auto& [node_id, node] : directory_.get_nodes()) {
       if (!index_.is_loaded() || node.role() == pb::NODE_ROLE_MIXER ||

@@ -23,9 +23,6 @@ class NodeRoster {
   [[nodiscard]] bool is_silent(const pb::NodeRecord& node) const {
     return silent_incarnations_.contains(node.incarnation());
   }
-  /// True if a coordinator is neither registered nor retired, and this node has seen that for less
-  /// than `max_absence` of contact with etcd.
-  [[nodiscard]] bool has_absent_coordinator(Duration max_absence) const;
   /// Fails with kConflict if the node is registered.
   Future<Status> retire_node(std::string node_id);
 
@@ -33,15 +30,12 @@ class NodeRoster {
   void apply_events(const std::vector<cluster::WatchEvent>& events);
   /// Writes a record back to an etcd that has lost it.
   Detached restore_record(std::string node_id);
-  void update_absences();
   Detached ping_nodes();
 
   Environment environment_;
   const cluster::NodeDirectory& directory_;
   const RoomIndex& index_;
   std::map<std::string, pb::NodeRecord> records_;
-  /// By node id, of the nodes that are not registered.
-  std::map<std::string, Duration> absences_;
   std::set<uint64_t> silent_incarnations_;
   cluster::PrefixMirror mirror_;
 };

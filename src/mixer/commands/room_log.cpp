@@ -66,6 +66,7 @@ Future<Status> RoomLog::establish_record(cluster::Revision revision,
   is_established_ = false;
   is_writing_ = true;
   revision_ = revision;
+  stored_position_ = cluster::get_feed_position(record_.state());
   pb::RoomRecord draft = record_;
   append_claim(draft);
   const Status status = co_await commit_and_announce(std::move(draft));
@@ -127,11 +128,12 @@ Future<Status> RoomLog::delete_record(cluster::SharedLease& shared_lease) {
   if (!lease_id) co_return lease_id.error();
   if (!is_primary() || !revision_ || is_writing_ || std::exchange(is_deleting_, true))
     co_return make_not_primary_error();
-  const cluster::Transaction transaction{
+  cluster::Transaction transaction{
       .conditions = {{key_, *revision_}},
       .puts = {cluster::make_closed_room_put(record_.state().room_id(), extract_results(record_),
                                              *lease_id)},
       .deletes = {key_}};
+  cluster::add_room_deletion_events(*revision_, record_, transaction);
   const auto result = co_await environment_.key_value_store.commit(transaction);
   is_deleting_ = false;
   if (result) co_return Status();
@@ -299,6 +301,7 @@ Future<Result<pb::RoomRecord>> RoomLog::load_draft() {
   // Members leave a dropped mixer when they hear of that. If they stay, it was never announced.
   if (is_dropped && !owner_->is_settled()) co_return make_not_primary_error();
   revision_ = entry->revision;
+  stored_position_ = cluster::get_feed_position(stored.state());
   inherited_events_.reset();
   if (stored.state().placement().epoch() <= owner_->get_primary_epoch()) {
     if (!is_own) {
@@ -425,6 +428,7 @@ Future<Result<cluster::Revision>> RoomLog::commit_draft(pb::RoomRecord& draft, b
   if (!is_claimed())
     write.conflict_poll_delay = has_new_positions ? kLikelyConflictPollDelay : kConflictPollDelay;
   write.attachment = std::exchange(attachment_, {});
+  cluster::add_room_events(write.expected_revision, stored_position_, draft, write.attachment);
   const Time start_time = environment_.scheduler.now();
   auto commit = commit_record(environment_, std::move(write));
   const CommitOutcome outcome = co_await commit;
@@ -476,6 +480,7 @@ Future<Status> RoomLog::commit_and_announce(pb::RoomRecord draft) {
     // Members who heard of this placement would leave the mixer that now serves them.
     if (owner_->drops_successor(draft.state().placement())) break;
     revision_ = *revision;
+    stored_position_ = cluster::get_feed_position(draft.state());
     const bool is_creation = !std::exchange(is_established_, true) &&
                              draft.state().sequence() == record_.state().sequence();
     if (is_creation) owner_->on_record_changed({});

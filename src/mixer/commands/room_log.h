@@ -2,6 +2,7 @@
 
 #include <deque>
 
+#include "cluster/feed_events.h"
 #include "cluster/shared_lease.h"
 #include "mixer/commands/record_commit.h"
 #include "mixer/commands/room_record.h"
@@ -177,6 +178,8 @@ class RoomLog : public std::enable_shared_from_this<RoomLog> {
   pb::RoomRecord record_;
   /// Absent if etcd may hold something other than `record_`.
   std::optional<cluster::Revision> revision_;
+  /// Of the record in `revision_`, whose events the feed has, announced or not.
+  cluster::FeedPosition stored_position_;
   /// Joins the next commit.
   cluster::Transaction attachment_;
   /// False from establish_record() until a write is known to have committed.

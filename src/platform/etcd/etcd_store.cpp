@@ -179,8 +179,9 @@ Future<Error> EtcdStore::follow_stream(const std::string& prefix, Revision& afte
   create.set_progress_notify(true);
   // The 1,000 revisions of one response can exceed the size limit of a gRPC message.
   create.set_fragment(true);
-  const auto traffic =
-      prefix == kRoomPrefix ? Client::Traffic::kBulk : Client::Traffic::kInteractive;
+  const auto traffic = prefix == kRoomPrefix || prefix == kEventPrefix
+                           ? Client::Traffic::kBulk
+                           : Client::Traffic::kInteractive;
   Revision previous_backlog = std::numeric_limits<Revision>::max();
   WatchQueueMonitor queue_monitor(*this);
   std::vector<WatchEvent> fragment_events;

@@ -1,6 +1,7 @@
 #include "store/replica/sealer.h"
 
 #include "base/log.h"
+#include "cluster/feed_events.h"
 #include "cluster/keys.h"
 
 namespace cuckoo::store {
@@ -119,9 +120,11 @@ Future<> Sealer::delete_seal_key(SealKey seal_key, pb::TakeState state,
   cluster::Transaction deletion{.conditions = {{seal_key.name, seal_key.revision}},
                                 .puts = receipt->list_mark_puts(),
                                 .deletes = {seal_key.name}};
-  if (state.revision() > 1)
-    deletion.deletes.push_back(
-        cluster::get_revision_key(to_take_id(state.take()), state.revision()));
+  if (state.revision() > 1) {
+    const Status status = co_await cluster::add_revision_event(
+        replica_.environment.key_value_store, to_take_id(state.take()), state.revision(), deletion);
+    if (!status) co_return {};
+  }
   std::ignore = co_await replica_.environment.key_value_store.commit(deletion);
   co_return {};
 }

@@ -1,10 +1,11 @@
-#include "coordinator/rooms/room_events.h"
+#include "cluster/feed_events.h"
 
-#include "base/ids.h"
+#include <fmt/core.h>
+
+#include "cluster/feed_events.pb.h"
 #include "cluster/keys.h"
-#include "protocol/api/target.h"
 
-namespace cuckoo::coordinator {
+namespace cuckoo::cluster {
 namespace {
 
 /// Follows one room from a known state, and collects the feed's events.
@@ -17,7 +18,7 @@ class EventTranslator {
         is_closed_(position.is_closed) {}
 
   void add_event(api::EventType type, uint32_t take_number, const pb::Command* command = nullptr) {
-    api::Event& event = events_.emplace_back();
+    api::Event& event = *batch_.add_events();
     event.set_type(type);
     event.set_room_id(room_id_);
     event.set_sequence(sequence_);
@@ -70,7 +71,7 @@ class EventTranslator {
     }
   }
 
-  std::vector<api::Event> release_events() { return std::move(events_); }
+  pb::EventBatch release_batch() { return std::move(batch_); }
 
  private:
   void stop_take(const pb::Command* command) {
@@ -82,41 +83,59 @@ class EventTranslator {
   uint32_t sequence_;
   uint32_t take_number_;
   bool is_closed_;
-  std::vector<api::Event> events_;
+  pb::EventBatch batch_;
 };
+
+/// `subject` and `replaced_revision` name one revision of one key, which only one transaction can
+/// replace. So no two batches have the same key.
+void add_batch(const std::string& subject, Revision replaced_revision, pb::EventBatch batch,
+               Transaction& transaction) {
+  if (batch.events().empty()) return;
+  pb::EventSegment segment;
+  *segment.add_batches() = std::move(batch);
+  transaction.puts.push_back(
+      {fmt::format("{}{}/{}", kEventSegmentPrefix, subject, replaced_revision),
+       segment.SerializeAsString()});
+}
 
 }  // namespace
 
-std::vector<api::Event> derive_events(std::optional<FeedPosition> previous,
-                                      const pb::RoomRecord& record) {
-  EventTranslator translator(record.state().room_id(), previous.value_or(FeedPosition()));
-  if (!previous) translator.add_event(api::EVENT_ROOM_CREATED, 0);
+void add_room_events(Revision stored_revision, FeedPosition stored_position,
+                     const pb::RoomRecord& record, Transaction& transaction) {
+  const RoomId room_id = record.state().room_id();
+  EventTranslator translator(room_id, stored_revision == 0 ? FeedPosition() : stored_position);
+  if (stored_revision == 0) translator.add_event(api::EVENT_ROOM_CREATED, 0);
   for (const pb::RoomEvent& event : record.recent_events()) translator.translate_event(event);
-  return translator.release_events();
+  add_batch(format_room_id(room_id), stored_revision, translator.release_batch(), transaction);
 }
 
 // The deletion replaces the write that would have held these events.
-std::vector<api::Event> derive_deletion_events(const pb::RoomRecord& last_record) {
-  EventTranslator translator(last_record.state().room_id(), get_feed_position(last_record.state()));
+void add_room_deletion_events(Revision stored_revision, const pb::RoomRecord& stored_record,
+                              Transaction& transaction) {
+  const RoomId room_id = stored_record.state().room_id();
+  EventTranslator translator(room_id, get_feed_position(stored_record.state()));
   translator.close_room(nullptr);
-  for (const pb::TakeDescription& take : last_record.open_takes()) {
+  for (const pb::TakeDescription& take : stored_record.open_takes())
     translator.add_event(api::EVENT_TAKE_FINISHED, take.number());
-  }
-  return translator.release_events();
+  add_batch(format_room_id(room_id), stored_revision, translator.release_batch(), transaction);
 }
 
-std::optional<api::Event> derive_revision_event(std::string_view key) {
-  key.remove_prefix(cluster::kRevisionPrefix.size());
-  const size_t separator = key.find('/');
-  const Result<TakeId> take_id = parse_take_id(key.substr(0, separator));
-  const auto revision = api::parse_number<uint32_t>(key.substr(separator + 1));
-  if (!take_id || !revision) return std::nullopt;
-  api::Event event;
+Future<Status> add_revision_event(KeyValueStore& store, TakeId take_id, uint32_t revision,
+                                  Transaction& transaction) {
+  const std::string key = get_revision_key(take_id, revision);
+  const Result<KeyValue> entry = co_await store.get(key);
+  if (!entry) co_return entry.error();
+  transaction.conditions.push_back({key, entry->revision});
+  if (entry->revision == 0) co_return Status();
+  transaction.deletes.push_back(key);
+  pb::EventBatch batch;
+  api::Event& event = *batch.add_events();
   event.set_type(api::EVENT_TAKE_REVISED);
-  event.set_room_id(take_id->room_id);
-  event.set_take_id(format_take_id(*take_id));
-  event.set_revision(*revision);
-  return event;
+  event.set_room_id(take_id.room_id);
+  event.set_take_id(format_take_id(take_id));
+  event.set_revision(revision);
+  add_batch(format_take_id(take_id), entry->revision, std::move(batch), transaction);
+  co_return Status();
 }
 
-}  // namespace cuckoo::coordinator
+}  // namespace cuckoo::cluster

@@ -1,0 +1,86 @@
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "cluster/feed_events.pb.h"
+#include "cluster/key_value_store.h"
+
+namespace cuckoo::coordinator {
+
+/// A copy of the keys under cluster::kEventPrefix, and the transactions that maintain them. It is a
+/// function of their current values, so skipping revisions of etcd loses no event.
+///
+/// Each planned transaction has a condition on every key that it writes or deletes. So any number
+/// of coordinators may commit them, from a copy of any age.
+class EventLog {
+ public:
+  static constexpr size_t kDefaultCapacity = 500'000;
+  /// The most operations that etcd accepts in a transaction of a full batch of commits.
+  static constexpr size_t kMaxTransactionKeyCount = 64;
+
+  /// plan_trim() keeps the newest `capacity` events.
+  explicit EventLog(size_t capacity = kDefaultCapacity) : capacity_(capacity) {}
+  EventLog(EventLog&&) = default;
+
+  /// `changes` must lead from one revision of etcd to another.
+  void apply_changes(const std::vector<cluster::WatchEvent>& changes);
+
+  /// The log has every event after this revision.
+  [[nodiscard]] cluster::Revision get_start_revision() const;
+  [[nodiscard]] size_t get_event_count() const { return event_count_; }
+  [[nodiscard]] bool has_events_after(cluster::Revision revision) const {
+    return !batches_.empty() && batches_.rbegin()->first.first > revision;
+  }
+  /// Adds the events after `revision` to `page`, and returns the revision of the last. It passes
+  /// `limit` rather than split a revision.
+  cluster::Revision fill_page(cluster::Revision revision, size_t limit, api::EventPage& page) const;
+
+  /// Joins the oldest keys that hold one batch, and rewrites those that have an old secret.
+  [[nodiscard]] std::vector<cluster::Transaction> plan_rewrites(size_t max_count) const;
+  /// Deletes the oldest segments beyond the capacity, if there are any.
+  [[nodiscard]] std::optional<cluster::Transaction> plan_trim() const;
+  /// Removes `user_ids` from the events up to `last_revision`.
+  [[nodiscard]] std::vector<cluster::Transaction> plan_erasure(
+      const std::set<std::string>& user_ids, cluster::Revision last_revision,
+      size_t max_count) const;
+
+ private:
+  /// A batch's revision and id.
+  using Position = std::pair<cluster::Revision, uint64_t>;
+
+  struct Segment {
+    cluster::Revision key_revision = 0;
+    /// Ascending, and never empty.
+    std::vector<Position> positions;
+    /// So that an erasure parses only the segments that may name its user.
+    std::vector<uint32_t> user_hashes;
+  };
+  using SegmentMap = std::map<std::string, Segment>;
+
+  struct Batch {
+    /// A pb::EventBatch.
+    std::string bytes;
+    size_t event_count = 0;
+    SegmentMap::const_iterator segment;
+  };
+
+  void add_segment(const cluster::KeyValue& entry);
+  void remove_segment(const std::string& key);
+  void append_batches(const Segment& segment, pb::EventSegment& value) const;
+
+  size_t capacity_;
+  std::map<Position, Batch> batches_;
+  SegmentMap segments_;
+  /// Of the batches that have a key of their own.
+  std::set<Position> unmerged_positions_;
+  std::set<std::string> old_secret_keys_;
+  /// The revisions of the keys that no secret decrypts. They hold no later event.
+  std::map<std::string, cluster::Revision> unreadable_keys_;
+  size_t event_count_ = 0;
+  /// The value of cluster::kEventStartKey, and that key's revision.
+  cluster::Revision trimmed_revision_ = 0;
+  cluster::Revision start_key_revision_ = 0;
+};
+
+}  // namespace cuckoo::coordinator
