@@ -254,6 +254,7 @@ paths:
         - $ref: "#/components/parameters/GainDb"
         - $ref: "#/components/parameters/OffsetMs"
         - $ref: "#/components/parameters/BackingGainDb"
+        - $ref: "#/components/parameters/BackingOffsetMs"
       requestBody:
         description: Up to 256 MiB in any common audio format. It is not kept.
         required: true
@@ -440,6 +441,13 @@ components:
       name: backing_gain_db
       in: query
       schema: {type: number, minimum: -120, maximum: 24, default: 0}
+    BackingOffsetMs:
+      name: backing_offset_ms
+      in: query
+      description: >-
+        Delays the backing file. The response has the header Cuckoo-Warning if that file's timing
+        had to be guessed.
+      schema: {type: number, minimum: -1000, maximum: 1000, default: 0}
     OffsetMs:
       name: offset_ms
       in: query
@@ -650,6 +658,11 @@ components:
         late_frames: {type: integer, description: The first copy arrived after the deadline.}
         playout_concealed_frames: {type: integer}
         longest_gap_ms: {type: integer}
+        is_partial:
+          type: boolean
+          description: >-
+            In a take, its mixer changed. If that was a crash, the counters can lack the 1.25 s
+            before it.
     RoomPage:
       type: object
       required: [rooms]

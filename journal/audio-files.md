@@ -39,3 +39,24 @@ minimum of 1,024, or Apple's 2,112 in CAF. That is exact for FFmpeg's encoders; 
 Of 75 files from the test data of CPython and SciPy, a sound theme and a voice recording, none was read at another length
 than `ffmpeg` gives. 25 were refused: 3 truncated on purpose, 2 big-endian WAVs with extensible headers, 3 with 36 to 53
 bits per sample, and 17 header samples of a few frames, which are shorter than the resampler's filter.
+
+## A matrix of codecs and containers
+
+An ADPCM WAV file decoded to almost twice its length, so every encoder of FFmpeg 5.1 was tried in every accepted container:
+718 files of 4 s of noise. The decoder of 3f11dee7 accepted these with a wrong result.
+
+| Files | Error | Cause and rule |
+|---|---|---|
+| ADPCM and WMA in WAV, FLAC in ASF | 0.6 to 3.4 s too long | Silence was inserted for timestamps that libavformat had only estimated, or for a packet's later frames, which have none. Only Matroska, MP4, Ogg and WMA in ASF can have gaps |
+| MP2, AC-3, DTS, Speex, G.722, Opus in CAF | 1 to 64 ms late | Only MP3, AAC and WMA had a known delay. A codec is now in a table, has no delay by its kind, or gets a warning |
+| Chained Ogg | Slips at each link | libavformat decodes a chain as one stream. Each link is now a file |
+| Vorbis of one page | 128 samples short | Found by the test of chains. The decoder trims by the last granule position itself |
+
+Five kinds of file are still off, because FFmpeg's muxer states a wrong delay, rate or sample format. They equal FFmpeg's own decoding.
+No APE encoder was available; APE has the same cause as ADPCM, and was not run.
+
+For an inverted channel, a refusal would need a second pass and would reject a usable recording, and a warning would leave the stem
+silent. So the polarity follows a running correlation (time constant 0.5 s), which also handles a file that is only partly inverted.
+
+Three cases have identical bytes with two meanings (WRONG-42, 79, 89). No threshold is right for both, so the decoder reports its
+choice, and the user can give an offset.

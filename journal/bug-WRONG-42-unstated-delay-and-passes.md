@@ -69,3 +69,8 @@ of 24.
   The false violations of `mix_complete` have no test, because a run has so few that it would depend on chance.
 - That shard's load generator was up to 637 ms late, more than a seek's notice period, which seemed to explain its violations of `seek_position`. But in three network namespaces, ten pauses of
   one shard for 0.7, 0.8 or 1.2 s gave none in 1,221 cases. The few violations of `mix_complete` in runs with taps are not traced either.
+
+## Outcome for files, passes and link figures
+
+An assumed delay gets a warning, and the user can give an offset. Link figures have `is_partial` if the take's primary changed.
+A cough is sound by the documented rule, both passes stay stored, and `pass` chooses the other.

@@ -18,3 +18,5 @@ WRONG-74 hid that, but applied only to MP4 files with one stream.
 **Still open.** `AudioTimelineTest.AGapAfterTheFirstPacketShouldShiftNothing` is the expected failure for the lost gap.
 
 A real gap after the first packet has the same timestamps as the reorder delay that WRONG-74's copies keep there, so no rule on timestamps is right for both.
+
+**Outcome.** A limit: the file gets a warning, and the user can give an offset. See [audio files](audio-files.md).

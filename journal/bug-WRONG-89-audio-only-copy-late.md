@@ -18,3 +18,5 @@ because that is how mkvmerge copies a stated delay (WRONG-86). Among 64 audio-on
 The same test has an expected failure for each of the two kinds.
 
 No decoder is right for both such a copy and `mkvmerge --sync`, since they write the same file. Another threshold only moves the error between them.
+
+**Outcome.** A limit: the file gets a warning, and the user can give an offset. See [audio files](audio-files.md).

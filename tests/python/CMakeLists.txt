@@ -17,3 +17,6 @@ foreach(name api cli protocol tutorial upgrade)
 endforeach()
 add_test(NAME python.RealProcess.scenario_runner
          COMMAND /usr/bin/python3 ${CMAKE_CURRENT_SOURCE_DIR}/scenario_runner_test.py)
+add_test(NAME python.Slow.audio_formats
+         COMMAND /usr/bin/python3 ${CMAKE_CURRENT_SOURCE_DIR}/audio_formats_test.py
+                 $<TARGET_FILE:cuckoo-decode>)

@@ -5,6 +5,7 @@ import io
 import os
 import select
 import signal
+import subprocess
 import unittest
 import urllib.parse
 import wave
@@ -169,6 +170,12 @@ class ApiTest(unittest.TestCase):
         response = self.cluster.send_request("POST", f"/v1/takes/{self.take_id}/mix", headers,
                                              backing.getvalue())
         self.assertEqual((response.status, len(response.body)), (200, len(mix)))
+        self.assertNotIn("cuckoo-warning", response.headers)
+        mp3 = subprocess.run("ffmpeg -v error -i - -f mp3 -".split(), input=backing.getvalue(),
+                             stdout=subprocess.PIPE, check=True).stdout
+        response = self.cluster.call_operation("mix_over_backing", mp3, take_id=self.take_id,
+                                               backing_offset_ms=-5)
+        self.assertIn("does not state its mp3 encoder's delay", response.headers["cuckoo-warning"])
         voices = self.call_api("get_mix", take_id=self.take_id, gain_db=quiet_singers)
         for sample, voice, level in zip(samples, array("h", voices[44:]), ramp):
             self.assertAlmostEqual(sample, voice + level / 10, delta=1)

@@ -11,8 +11,8 @@
 namespace cuckoo::cli {
 namespace {
 
-void add_link_option(CLI::App& command, const std::string& name, double& value, double minimum,
-                     double maximum, const std::string& description) {
+CLI::Option* add_number_option(CLI::App& command, const std::string& name, double& value,
+                               double minimum, double maximum, const std::string& description) {
   // CLI::Range accepts NaN.
   const auto set_value = [&value, name, minimum, maximum](double given) {
     const bool is_in_range = given >= minimum && given <= maximum;
@@ -22,7 +22,12 @@ void add_link_option(CLI::App& command, const std::string& name, double& value, 
     }
     value = given;
   };
-  command.add_option_function<double>(name, set_value, description)->group("Link emulation");
+  return command.add_option_function<double>(name, set_value, description);
+}
+
+void add_link_option(CLI::App& command, const std::string& name, double& value, double minimum,
+                     double maximum, const std::string& description) {
+  add_number_option(command, name, value, minimum, maximum, description)->group("Link emulation");
 }
 
 Status perform_and_print(const Context& context, PerformanceOptions options) {
@@ -62,10 +67,14 @@ void add_performance_options(CLI::App& command, Context& context, bool is_singer
     command.add_option("--input", options->input_path, "Voice file; time 0 is song position 0")
         ->required()
         ->check(CLI::ExistingFile);
+    add_number_option(command, "--input-offset-ms", options->input_offset_ms, -1000, 1000,
+                      "Delay of --input; negative advances it");
     add_spool_option(command, options->spool_directory);
   }
   command.add_option("--backing", options->backing_path, "Backing track file")
       ->check(CLI::ExistingFile);
+  add_number_option(command, "--backing-offset-ms", options->backing_offset_ms, -1000, 1000,
+                    "Delay of --backing; negative advances it");
   command
       .add_option("--output", options->output_path,
                   "WAV file for the mix and backing track that were heard, by song position")

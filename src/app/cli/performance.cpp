@@ -1,5 +1,6 @@
 #include "app/cli/performance.h"
 
+#include <cmath>
 #include <cstring>
 #include <fstream>
 
@@ -122,8 +123,16 @@ Status check_output_path(const PerformanceOptions& options) {
   return {};
 }
 
-Result<audio::SampleSource> read_optional_audio(const std::string& path) {
-  return path.empty() ? audio::make_sample_source({}) : audio::cache_audio_file(path);
+Result<audio::SampleSource> read_optional_audio(const std::string& path, double offset_ms,
+                                                std::string_view option_name) {
+  if (path.empty()) return audio::make_sample_source({});
+  const auto cached = audio::cache_audio_file(path, std::llround(offset_ms * kSampleRate / 1000));
+  if (!cached) return cached.error();
+  if (!cached->timing_warning.empty()) {
+    log_warning("{} may be off the beat: {}; {}-offset-ms corrects it", option_name,
+                cached->timing_warning, option_name);
+  }
+  return cached->source;
 }
 
 Future<Result<std::string>> obtain_ticket(api_client::ApiClient api, RoomId room_id,
@@ -168,9 +177,9 @@ Result<PerformanceSummary> run_performance(const config::ClientConfig& config,
   const Result<RoomId> room_id = parse_room_id(options.room);
   if (!room_id) return room_id.error();
   if (const Status status = check_output_path(options); !status) return status.error();
-  auto voice = read_optional_audio(options.input_path);
+  auto voice = read_optional_audio(options.input_path, options.input_offset_ms, "--input");
   if (!voice) return voice.error();
-  auto backing = read_optional_audio(options.backing_path);
+  auto backing = read_optional_audio(options.backing_path, options.backing_offset_ms, "--backing");
   if (!backing) return backing.error();
   emulation::RecordedPerformer performer(std::move(*voice), std::move(*backing));
 

@@ -14,6 +14,9 @@ struct PerformanceOptions {
   std::string ticket;
   std::string input_path;
   std::string backing_path;
+  /// Positive delays the file.
+  double input_offset_ms = 0;
+  double backing_offset_ms = 0;
   std::string output_path;
   bool overwrites_output = false;
   /// Empty: the default, and without that unsaved frames are kept only in memory.

@@ -27,6 +27,7 @@ struct ExportArguments {
   std::string mix_format = "wav";
   std::string backing_path;
   double backing_gain_db = 0;
+  double backing_offset_ms = 0;
   std::vector<std::string> gains_db;
   std::vector<std::string> offsets_ms;
   std::vector<std::string> passes;
@@ -110,8 +111,14 @@ Result<exporting::ExportOptions> make_export_options(const ExportArguments& argu
   exporting::ExportOptions options{
       .stem_format = *exporting::parse_audio_format(arguments.stem_format),
       .mix_format = *exporting::parse_audio_format(arguments.mix_format),
-      .mix = {.backing_path = arguments.backing_path, .backing_gain_db = arguments.backing_gain_db},
+      .mix = {.backing_path = arguments.backing_path,
+              .backing_gain_db = arguments.backing_gain_db,
+              .backing_offset_ms = arguments.backing_offset_ms},
       .overwrites = arguments.overwrites};
+  options.mix.report_timing_warning = [](const std::string& warning) {
+    print_diagnostic(
+        "warning: --backing may be off the beat: {}; --backing-offset-ms corrects it\n", warning);
+  };
   Status status = parse_singer_values("--gain-db", arguments.gains_db, &SingerAdjustment::gain_db,
                                       take, options.mix);
   if (status) {
@@ -229,6 +236,7 @@ void register_take_export_command(CLI::App& take_command, Context& context) {
   command.add_option("--backing", arguments->backing_path, "An audio file to add to the mix")
       ->type_name("FILE");
   command.add_option("--backing-gain-db", arguments->backing_gain_db, "The gain of --backing");
+  command.add_option("--backing-offset-ms", arguments->backing_offset_ms, "The delay of --backing");
   command.add_option("--gain-db", arguments->gains_db, "A singer's gain in the mix; repeatable")
       ->type_name("SINGER=DB")
       ->allow_extra_args(false);

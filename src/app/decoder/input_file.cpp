@@ -30,28 +30,37 @@ std::optional<size_t> find_chunk(std::string_view bytes, std::string_view tag,
   return std::nullopt;
 }
 
-InputFile::InputFile() {
+Result<std::string_view> map_standard_input() {
+  constexpr size_t kMaxPipedBytes = size_t{2} << 30;
   struct stat attributes = {};
-  if (fstat(STDIN_FILENO, &attributes) != 0) return;
-  const void* mapping = mmap(nullptr, attributes.st_size, PROT_READ, MAP_SHARED, STDIN_FILENO, 0);
-  if (mapping == MAP_FAILED) return;
-  bytes_ = std::string_view(static_cast<const char*>(mapping), attributes.st_size);
-  skip_id3_tags();
-  complete_aiff_header();
-  complete_rf64_header();
-  lseek(STDIN_FILENO, start_offset_, SEEK_SET);
+  const bool is_file = fstat(STDIN_FILENO, &attributes) == 0 && S_ISREG(attributes.st_mode);
+  if (is_file && attributes.st_size == 0) return std::string_view();
+  // RLIMIT_DATA does not count shared mappings.
+  void* mapping = is_file
+                      ? mmap(nullptr, attributes.st_size, PROT_READ, MAP_SHARED, STDIN_FILENO, 0)
+                      : mmap(nullptr, kMaxPipedBytes, PROT_READ | PROT_WRITE,
+                             MAP_SHARED | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
+  if (mapping == MAP_FAILED) return make_file_error(std::strerror(errno));
+  const size_t size = is_file ? attributes.st_size : std::fread(mapping, 1, kMaxPipedBytes, stdin);
+  if (std::ferror(stdin) != 0) return make_file_error(std::strerror(errno));
+  if (!is_file && size == kMaxPipedBytes) return make_file_error("it is a pipe with 2 GiB or more");
+  return std::string_view(static_cast<const char*>(mapping), size);
 }
 
-void InputFile::skip_id3_tags() {
+std::string_view skip_id3_tags(std::string_view bytes) {
   constexpr size_t kHeaderBytes = 10;
-  while (bytes_.starts_with("ID3") && bytes_.size() > kHeaderBytes) {
+  while (bytes.starts_with("ID3") && bytes.size() > kHeaderBytes) {
     size_t size = 0;
-    for (const char byte : bytes_.substr(6, 4)) size = size << 7 | (byte & 0x7F);
-    const bool has_footer = (bytes_[5] & 0x10) != 0;
-    size = std::min(size + (has_footer ? 2 : 1) * kHeaderBytes, bytes_.size());
-    bytes_.remove_prefix(size);
-    start_offset_ += static_cast<int64_t>(size);
+    for (const char byte : bytes.substr(6, 4)) size = size << 7 | (byte & 0x7F);
+    const bool has_footer = (bytes[5] & 0x10) != 0;
+    bytes.remove_prefix(std::min(size + (has_footer ? 2 : 1) * kHeaderBytes, bytes.size()));
   }
+  return bytes;
+}
+
+InputFile::InputFile(std::string_view bytes) : bytes_(bytes) {
+  complete_aiff_header();
+  complete_rf64_header();
 }
 
 bool InputFile::has_placeholder_size() const {
@@ -86,23 +95,23 @@ void InputFile::complete_rf64_header() {
 
 int InputFile::read_bytes(void* input, uint8_t* buffer, int size) {
   InputFile& file = *static_cast<InputFile*>(input);
-  const ssize_t count = read(STDIN_FILENO, buffer, size);
-  if (count <= 0) return count == 0 ? AVERROR_EOF : AVERROR(errno);
+  if (file.position_ >= std::ssize(file.bytes_)) return AVERROR_EOF;
+  const size_t count = file.bytes_.copy(reinterpret_cast<char*>(buffer), size, file.position_);
   if (file.position_ < std::ssize(file.header_))
     file.header_.copy(reinterpret_cast<char*>(buffer), count, file.position_);
-  file.position_ += count;
+  file.position_ += static_cast<int64_t>(count);
   return static_cast<int>(count);
 }
 
 int64_t InputFile::seek_to(void* input, int64_t offset, int whence) {
   InputFile& file = *static_cast<InputFile*>(input);
-  // libavformat then seeks to the end.
-  if (whence == AVSEEK_SIZE) return -1;
+  if (whence == AVSEEK_SIZE) return std::ssize(file.bytes_);
   whence &= ~AVSEEK_FORCE;
-  const uint64_t base_offset = whence == SEEK_SET ? file.start_offset_ : 0;
-  const off_t position = lseek(STDIN_FILENO, static_cast<off_t>(base_offset + offset), whence);
-  if (position < 0) return AVERROR(errno);
-  return file.position_ = std::max<int64_t>(position - file.start_offset_, 0);
+  const int64_t base_offset = whence == SEEK_SET   ? 0
+                              : whence == SEEK_CUR ? file.position_
+                                                   : std::ssize(file.bytes_);
+  if (offset < -base_offset || offset > INT64_MAX - base_offset) return AVERROR(EINVAL);
+  return file.position_ = base_offset + offset;
 }
 
 }  // namespace cuckoo::decoder

@@ -6,6 +6,8 @@
 #include <string>
 #include <string_view>
 
+#include "base/result.h"
+
 namespace cuckoo::decoder {
 
 /// A writer that cannot seek back states a size of at least this. sox has the lowest, in AIFF.
@@ -18,14 +20,18 @@ uint64_t read_integer(std::string_view bytes, size_t offset, size_t size, std::e
 std::optional<size_t> find_chunk(std::string_view bytes, std::string_view tag,
                                  std::endian byte_order);
 
-/// Standard input, without what keeps libavformat from recognizing a valid file: a leading ID3v2
-/// tag, which can exceed the 1 MiB that it probes, and the zero sizes of a streamed AIFF or
-/// RF64 file.
+/// Returns the content of standard input, which stays valid until the process exits.
+Result<std::string_view> map_standard_input();
+
+/// A leading ID3v2 tag can exceed the 1 MiB that libavformat probes.
+std::string_view skip_id3_tags(std::string_view bytes);
+
+/// A file for libavformat, which would not recognize the zero sizes of a streamed AIFF or RF64
+/// file.
 class InputFile {
  public:
-  InputFile();
+  explicit InputFile(std::string_view bytes);
 
-  /// The content after the tags. Empty unless the input is a regular file.
   [[nodiscard]] std::string_view get_bytes() const { return bytes_; }
 
   /// Whether this is a WAV or AIFF file whose header states no real size or duration.
@@ -36,14 +42,12 @@ class InputFile {
   static int64_t seek_to(void* input, int64_t offset, int whence);
 
  private:
-  void skip_id3_tags();
   void complete_aiff_header();
   void complete_rf64_header();
 
   std::string_view bytes_;
   /// Replaces the first bytes.
   std::string header_;
-  int64_t start_offset_ = 0;
   int64_t position_ = 0;
 };
 

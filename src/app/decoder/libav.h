@@ -33,4 +33,10 @@ inline Error make_libav_error(std::string_view cause, int code) {
   return make_file_error(fmt::format("{} ({})", cause, text.data()));
 }
 
+inline Error make_corruption_error(double time_s, int code) {
+  return make_libav_error(fmt::format("it is corrupt at {:.1f} s", time_s), code);
+}
+
+inline void print_warning(std::string_view text) { fmt::print(stderr, "warning: {}\n", text); }
+
 }  // namespace cuckoo::decoder

@@ -12,6 +12,17 @@ constexpr int kMaxSampleRate = 768'000;
 /// The limit of libswresample.
 constexpr int kMaxChannelCount = 64;
 
+/// Its output is planar floats. Returns a libav error code.
+int create_converter(LibavPointer<SwrContext, swr_free>& converter, int channel_count,
+                     AVSampleFormat input_format, int input_rate, int output_rate) {
+  AVChannelLayout layout{.order = AV_CHANNEL_ORDER_UNSPEC, .nb_channels = channel_count};
+  SwrContext* context = nullptr;
+  const int code = swr_alloc_set_opts2(&context, &layout, AV_SAMPLE_FMT_FLTP, output_rate, &layout,
+                                       input_format, input_rate, 0, nullptr);
+  converter.reset(context);
+  return code >= 0 ? swr_init(context) : code;
+}
+
 }  // namespace
 
 Status MonoWriter::write_frame(const AVFrame& frame) {
@@ -33,7 +44,16 @@ Status MonoWriter::write_planes(const InputFormat& format, const uint8_t** plane
     if (Status status = open_resampler(format); !status) return status;
   }
   input_count_ += sample_count;
-  return convert_samples(planes, sample_count);
+  planes_.resize(size_t{1} * sample_count * format.channel_count);
+  std::array<uint8_t*, kMaxChannelCount> float_planes{};
+  for (int channel = 0; channel < format.channel_count; ++channel)
+    float_planes[channel] =
+        reinterpret_cast<uint8_t*>(planes_.data() + size_t{1} * channel * sample_count);
+  const int code =
+      swr_convert(format_converter_.get(), float_planes.data(), sample_count, planes, sample_count);
+  if (code < 0) return make_libav_error("its samples cannot be converted", code);
+  const auto* mono = reinterpret_cast<const uint8_t*>(channel_mixer_->mix_channels(planes_).data());
+  return convert_samples(&mono, sample_count);
 }
 
 Status MonoWriter::write_silence(double duration_s) {
@@ -68,21 +88,13 @@ Status MonoWriter::open_resampler(const InputFormat& format) {
   format_ = format;
   input_count_ = 0;
   has_resampler_output_ = false;
-  AVChannelLayout mono{};
-  av_channel_layout_default(&mono, 1);
-  AVChannelLayout layout{.order = AV_CHANNEL_ORDER_UNSPEC, .nb_channels = format.channel_count};
-  SwrContext* resampler = nullptr;
-  int code = swr_alloc_set_opts2(&resampler, &mono, AV_SAMPLE_FMT_FLT, kSampleRate, &layout,
-                                 static_cast<AVSampleFormat>(format.sample_format),
-                                 format.sample_rate, 0, nullptr);
-  resampler_.reset(resampler);
-  std::array<double, kMaxChannelCount> weights{};
-  weights.fill(1.0 / format.channel_count);
-  if (code >= 0) code = av_opt_set_sample_fmt(resampler, "tsf", AV_SAMPLE_FMT_FLTP, 0);
-  if (code >= 0 && format.channel_count <= kMaxChannelCount) {
-    code = swr_set_matrix(resampler, weights.data(), kMaxChannelCount);
+  int code = create_converter(format_converter_, format.channel_count,
+                              static_cast<AVSampleFormat>(format.sample_format), format.sample_rate,
+                              format.sample_rate);
+  if (code >= 0) {
+    channel_mixer_.emplace(format.channel_count, format.sample_rate);
+    code = create_converter(resampler_, 1, AV_SAMPLE_FMT_FLTP, format.sample_rate, kSampleRate);
   }
-  if (code >= 0) code = swr_init(resampler);
   if (code >= 0) return {};
   return make_libav_error(fmt::format("its {} channels cannot be mixed down; the limit is {}",
                                       format.channel_count, kMaxChannelCount),

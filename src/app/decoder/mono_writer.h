@@ -1,15 +1,17 @@
 #pragma once
 
+#include <optional>
 #include <span>
 #include <vector>
 
+#include "app/decoder/channel_mixer.h"
 #include "app/decoder/libav.h"
 #include "base/frame.h"
 
 namespace cuckoo::decoder {
 
-/// Writes decoded frames to standard output as 48 kHz floats, the mean of their channels. The
-/// format may change between frames.
+/// Writes decoded frames to standard output as 48 kHz mono floats. The format may change between
+/// frames.
 class MonoWriter {
  public:
   /// Call before the first frame.
@@ -21,8 +23,10 @@ class MonoWriter {
   Status flush_samples();
 
   [[nodiscard]] int64_t get_written_count() const { return written_count_; }
+  /// Includes what the resampler still holds.
   [[nodiscard]] double get_written_s() const {
-    return static_cast<double>(written_count_) / kSampleRate;
+    const int64_t held_count = resampler_ ? swr_get_delay(resampler_.get(), kSampleRate) : 0;
+    return static_cast<double>(written_count_ + held_count) / kSampleRate;
   }
 
  private:
@@ -41,6 +45,10 @@ class MonoWriter {
   Status write_samples(std::span<const float> samples);
 
   InputFormat format_;
+  /// To planar floats.
+  LibavPointer<SwrContext, swr_free> format_converter_;
+  std::vector<float> planes_;
+  std::optional<ChannelMixer> channel_mixer_;
   LibavPointer<SwrContext, swr_free> resampler_;
   std::vector<float> converted_;
   /// Since the resampler was opened.

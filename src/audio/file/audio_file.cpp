@@ -10,6 +10,7 @@
 #include <csignal>
 #include <cstring>
 #include <sndfile.hh>
+#include <sstream>
 
 #include "base/check.h"
 #include "base/frame.h"
@@ -55,7 +56,31 @@ class DecoderProcess final : public AudioReader {
     return count;
   }
 
+  [[nodiscard]] std::string get_timing_warning() const override { return read_messages().warning; }
+
  private:
+  struct Messages {
+    std::string warning;
+    std::string error;
+  };
+
+  [[nodiscard]] Messages read_messages() const {
+    constexpr std::string_view kWarningPrefix = "warning: ";
+    std::string text(4096, '\0');
+    text.resize(std::max<ssize_t>(0, pread(messages_.get(), text.data(), text.size(), 0)));
+    Messages messages;
+    std::istringstream lines(text);
+    for (std::string line; std::getline(lines, line);) {
+      if (line.starts_with(kWarningPrefix)) {
+        messages.warning +=
+            (messages.warning.empty() ? "" : "; ") + line.substr(kWarningPrefix.size());
+      } else {
+        messages.error += line;
+      }
+    }
+    return messages;
+  }
+
   Status spawn_process(const FileDescriptor& input) {
     std::array<int, 2> pipe_ends{};
     messages_ = FileDescriptor(memfd_create("decoder-messages", MFD_CLOEXEC));
@@ -87,8 +112,7 @@ class DecoderProcess final : public AudioReader {
     TEMP_FAILURE_RETRY(waitpid(pid_, &wait_status, 0));
     pid_ = 0;
     if (wait_status == 0) return;
-    std::string cause(1024, '\0');
-    cause.resize(std::max<ssize_t>(0, pread(messages_.get(), cause.data(), cause.size(), 0)));
+    std::string cause = read_messages().error;
     if (WIFSIGNALED(wait_status)) {
       cause = fmt::format("the decoder ended with signal {}", WTERMSIG(wait_status));
     }
@@ -102,17 +126,19 @@ class DecoderProcess final : public AudioReader {
   Status status_;
 };
 
-/// Passes a whole file to `consume_block`.
-Status read_blocks(const std::filesystem::path& path,
-                   const std::function<Status(std::span<const float>)>& consume_block) {
+/// Passes a whole file to `consume_block`, and returns its timing warning.
+Result<std::string> read_blocks(
+    const std::filesystem::path& path,
+    const std::function<Status(std::span<const float>)>& consume_block) {
   const auto reader = open_audio_file(path);
   if (!reader) return reader.error();
   std::array<float, kBlockSamples> block;
   for (int64_t sample_count = 0; sample_count <= kMaxFileSeconds * kSampleRate;) {
     const Result<size_t> count = (*reader)->read_samples(block);
     if (!count) return count.error();
-    if (*count == 0) return {};
-    if (Status status = consume_block(std::span(block).first(*count)); !status) return status;
+    if (*count == 0) return (*reader)->get_timing_warning();
+    if (Status status = consume_block(std::span(block).first(*count)); !status)
+      return status.error();
     sample_count += static_cast<int64_t>(*count);
   }
   return make_read_error(path.native(),
@@ -130,15 +156,15 @@ Result<std::unique_ptr<AudioReader>> open_audio_file(const std::filesystem::path
 
 Result<std::vector<float>> read_audio_file(const std::filesystem::path& path) {
   std::vector<float> samples;
-  const Status status = read_blocks(path, [&](std::span<const float> block) {
+  const Result<std::string> warning = read_blocks(path, [&](std::span<const float> block) {
     samples.insert(samples.end(), block.begin(), block.end());
     return Status();
   });
-  if (!status) return status.error();
+  if (!warning) return warning.error();
   return samples;
 }
 
-Result<SampleSource> cache_audio_file(const std::filesystem::path& path) {
+Result<CachedAudio> cache_audio_file(const std::filesystem::path& path, int64_t offset_samples) {
   const auto make_error = [&] {
     return platform::make_errno_error(
         fmt::format("decode {} into a file in TMPDIR", path.native()));
@@ -147,19 +173,24 @@ Result<SampleSource> cache_audio_file(const std::filesystem::path& path) {
   std::string cache_path = std::filesystem::temp_directory_path(ignored) / "cuckoo-audio-XXXXXX";
   const auto cache = std::make_shared<FileDescriptor>(mkostemp(cache_path.data(), O_CLOEXEC));
   if (!*cache || unlink(cache_path.c_str()) != 0) return make_error();
-  const Status status = read_blocks(path, [&](std::span<const float> block) -> Status {
-    for (auto bytes = std::as_bytes(block); !bytes.empty();) {
-      const ssize_t count = write(cache->get(), bytes.data(), bytes.size());
-      if (count < 0) return make_error();
-      bytes = bytes.subspan(count);
-    }
-    return {};
-  });
-  if (!status) return status.error();
-  return SampleSource([cache](int64_t index, std::span<float> samples) {
-    const off_t offset = index * static_cast<off_t>(sizeof(float));
+  const Result<std::string> warning =
+      read_blocks(path, [&](std::span<const float> block) -> Status {
+        for (auto bytes = std::as_bytes(block); !bytes.empty();) {
+          const ssize_t count = write(cache->get(), bytes.data(), bytes.size());
+          if (count < 0) return make_error();
+          bytes = bytes.subspan(count);
+        }
+        return {};
+      });
+  if (!warning) return warning.error();
+  const auto read_cache = [cache, offset_samples](int64_t index, std::span<float> samples) {
+    const int64_t silent_count = std::max<int64_t>(offset_samples - index, 0);
+    samples = samples.subspan(std::min(silent_count, std::ssize(samples)));
+    const off_t offset =
+        (index + silent_count - offset_samples) * static_cast<off_t>(sizeof(float));
     CUCKOO_CHECK(pread(cache->get(), samples.data(), samples.size_bytes(), offset) >= 0);
-  });
+  };
+  return CachedAudio{read_cache, *warning};
 }
 
 Status write_wav_file(const std::filesystem::path& path, int64_t sample_count,

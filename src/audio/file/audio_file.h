@@ -17,6 +17,9 @@ class AudioReader {
   virtual ~AudioReader() = default;
   /// Returns how many samples it wrote, which is fewer than requested only at the end of the file.
   virtual Result<size_t> read_samples(std::span<float> samples) = 0;
+  /// Says what had to be guessed about the timing of the audio read so far, or is empty. It is one
+  /// line of ASCII, without the file's name.
+  [[nodiscard]] virtual std::string get_timing_warning() const = 0;
 };
 
 /// Errors call the file `name`, or by its path if that is empty.
@@ -26,8 +29,14 @@ Result<std::unique_ptr<AudioReader>> open_audio_file(const std::filesystem::path
 /// Reads a whole file through an AudioReader. Refuses one that is empty or longer than an hour.
 Result<std::vector<float>> read_audio_file(const std::filesystem::path& path);
 
+struct CachedAudio {
+  SampleSource source;
+  std::string timing_warning;
+};
+
 /// Like read_audio_file, but keeps the samples in an unnamed temporary file instead of memory.
-Result<SampleSource> cache_audio_file(const std::filesystem::path& path);
+/// A positive `offset_samples` delays the audio.
+Result<CachedAudio> cache_audio_file(const std::filesystem::path& path, int64_t offset_samples = 0);
 
 /// Writes 48 kHz mono 16-bit WAV, clipping at full scale.
 Status write_wav_file(const std::filesystem::path& path, int64_t sample_count,

@@ -3,7 +3,6 @@
 #include <FLAC/stream_encoder.h>
 #include <fmt/core.h>
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 #include <unistd.h>
 
 #include <cmath>
@@ -65,6 +64,8 @@ class AudioFileTest : public testing::Test {
     const auto samples = read_audio_file(path);
     return samples ? "" : samples.error().message;
   }
+
+  [[nodiscard]] std::string get_warning() const { return cache_audio_file(path)->timing_warning; }
 
   void write_file(int format, int channel_count, int rate,
                   const std::vector<float>& samples) const {
@@ -299,17 +300,17 @@ TEST_F(AudioTimelineTest, AudioCopiedFromAFragmentedVideoIsAlignedWithACoverAndI
   std::filesystem::remove(video_path);
 }
 
-// Expected failure: the gap is taken for the reorder delay of a removed video.
-TEST_F(AudioTimelineTest, AGapAfterTheFirstPacketShouldShiftNothing) {
+// The gap has the timestamps of a removed video's reorder delay.
+TEST_F(AudioTimelineTest, AnIgnoredGapAfterTheFirstPacketIsReported) {
   const auto measure_error_ms = [&](int first_dropped_index) {
     encode_voice(fmt::format(R"(-c:a aac -bsf:a 'noise=drop=between(n\,{}\,{})' -f matroska)",
                              first_dropped_index, first_dropped_index + 4));
     return std::abs(measure_delay_ms(-50));
   };
   EXPECT_LE(measure_error_ms(10), 2);
-  const double error_ms = measure_error_ms(1);
-  EXPECT_LE(error_ms, 150);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(error_ms, 25) << "WRONG-79", "WRONG-79");
+  EXPECT_EQ(get_warning(), "");
+  EXPECT_NEAR(measure_error_ms(1), 107, 2);
+  EXPECT_THAT(get_warning(), testing::ContainsRegex("a gap of 10[678] ms after its first packet"));
 }
 
 TEST_F(AudioTimelineTest, TheDelayInAnItunesTagIsRemovedBesideOtherStreams) {
@@ -372,18 +373,17 @@ TEST_F(AudioTimelineTest, AnAudioOnlyCopyByMkvmergeLosesOnlyTheReorderDelay) {
   }
   encode_voice("-c:a aac -output_ts_offset 0.067 -f matroska");
   EXPECT_NEAR(measure_delay_ms(), 67, 2) << "FFmpeg writes a start time only on request";
-  // Expected failure: `mkvmerge --sync` writes the same file.
+  EXPECT_EQ(get_warning(), "");
+  // `mkvmerge --sync` writes the same file.
   set_muxer_name();
-  const double delay_ms = measure_delay_ms();
-  EXPECT_NONFATAL_FAILURE(EXPECT_NEAR(delay_ms, 67, 25) << "WRONG-79", "WRONG-79");
-  // Expected failures: the reorder delays at 10 frames a second, and at 60 with unnamed AAC.
+  EXPECT_THAT(get_warning(), HasSubstr("left by a removed video, and is ignored"));
+  // These can be the reorder delays at 10 frames a second, and at 60 with unnamed AAC.
   for (const auto& [arguments, start_ms] : {std::pair{"-output_ts_offset 0.2", 200},
                                             {"-output_ts_offset 0.033 -flags:a +bitexact", 33}}) {
     encode_voice(fmt::format("-c:a aac {} -f matroska", arguments));
     set_muxer_name();
-    const double copy_delay_ms = measure_delay_ms(start_ms);
-    EXPECT_LE(copy_delay_ms, start_ms + 2) << arguments;
-    EXPECT_NONFATAL_FAILURE(EXPECT_NEAR(copy_delay_ms, 0, 25) << "WRONG-89", "WRONG-89");
+    EXPECT_NEAR(measure_delay_ms(start_ms), start_ms, 2) << arguments;
+    EXPECT_THAT(get_warning(), HasSubstr("left by a removed video, and is kept")) << arguments;
   }
 }
 
@@ -546,10 +546,11 @@ TEST_F(AacDelayTest, RecognizesFfmpegWithoutItsNameInEveryChannelLayout) {
   }
 }
 
-// Expected failure (WRONG-42): the error should be at most 25 ms.
-TEST_F(AacDelayTest, AnUnnamedEncoderWithTheShortestDelayIsEarlyAt16Khz) {
+// Apple's encoder writes the same bytes for a song with less leading silence.
+TEST_F(AacDelayTest, TheDelayAssumedForAnUnnamedEncoderIsReported) {
   std::fill_n(voice.begin(), kSampleRate / 2, 0.0F);
-  EXPECT_GT(measure_error_ms(16000, 1024), 25);
+  EXPECT_NEAR(measure_error_ms(16000, 1024), 68, 1);
+  EXPECT_EQ(get_warning(), "it does not state its aac encoder's delay, so 132 ms is assumed");
 }
 
 /// Marks mono AAC at 24 kHz as having spectral band replication to 48 kHz.
@@ -650,8 +651,15 @@ TEST_F(AudioFileTest, ACachedFileEqualsTheFileAndIsSilentAfterIt) {
   expected.resize(expected.size() + 100);
   expected.erase(expected.begin(), expected.begin() + 777);
   std::vector<float> samples(expected.size());
-  (*cache_audio_file(path))(777, samples);
+  cache_audio_file(path)->source(777, samples);
   EXPECT_EQ(samples, expected);
+  samples.assign(expected.size(), 0);
+  cache_audio_file(path, -777)->source(0, samples);
+  EXPECT_EQ(samples, expected);
+  samples.assign(expected.size() + 800, 0);
+  cache_audio_file(path, 23)->source(0, samples);
+  EXPECT_EQ(samples[22], 0);
+  EXPECT_EQ(std::vector(samples.begin() + 800, samples.end()), expected);
 }
 
 TEST_F(AudioFileTest, ConvertsRateAndChannelsWithoutShifting) {

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "coordinator/export/renderer_identity.h"
 #include "coordinator/http/api_views.h"
 
 namespace cuckoo::coordinator {
@@ -38,10 +39,12 @@ Result<exporting::MixOptions> parse_mix_options(const ApiRequest& request) {
     status = parse_adjustments(request, "offset_ms", &SingerAdjustment::offset_ms, options);
   }
   if (!status) return status.error();
-  if (request.query.contains("backing_gain_db")) {
-    const auto gain_db = api::parse_number<double>(request.get_text("backing_gain_db"));
-    if (!gain_db) return Error{ErrorCode::kInvalidArgument, "backing_gain_db must be a number"};
-    options.backing_gain_db = *gain_db;
+  for (const auto& [name, field] : {std::pair{"backing_gain_db", &options.backing_gain_db},
+                                    {"backing_offset_ms", &options.backing_offset_ms}}) {
+    if (!request.query.contains(name)) continue;
+    const auto value = api::parse_number<double>(request.get_text(name));
+    if (!value) return Error{ErrorCode::kInvalidArgument, fmt::format("{} must be a number", name)};
+    *field = *value;
   }
   return options;
 }
@@ -77,11 +80,9 @@ http::Headers make_audio_headers(const std::string& name, exporting::AudioFormat
 
 /// Returns a hash of everything that the bytes of a rendering depend on.
 std::string get_rendering_key(const api::Take& take, const ApiRequest& request, bool is_stem) {
-  // Raise it with any change to the bytes, or If-Range joins ranges from two releases.
-  constexpr int kRendererVersion = 2;
   std::string text =
-      fmt::format("{} {} {} {} {} {}", kRendererVersion, take.take_id(), take.revision(),
-                  take.manifest_revision(), is_stem, request.member_id);
+      fmt::format("{} {} {} {} {} {}", exporting::get_renderer_identity(), take.take_id(),
+                  take.revision(), take.manifest_revision(), is_stem, request.member_id);
   for (const auto& [name, value] : request.query) {
     if (name != "token" && name != "revision" && name != "cache_key")
       text += fmt::format("&{}={}", name, api::percent_encode(value));
@@ -116,12 +117,12 @@ void DownloadApi::add_routes(ApiRouter& router) {
                     std::bind_front(&DownloadApi::get_audio, this, false),
                     {"format", "gain_db", "offset_ms", "pass", "revision", "cache_key"},
                     Access::kApiKeyOrLink});
-  router.add_route(
-      {.method = "POST",
-       .path = "/v1/takes/{take_id}/mix",
-       .handler = std::bind_front(&DownloadApi::mix_over_backing, this),
-       .query_names = {"format", "gain_db", "offset_ms", "backing_gain_db", "pass", "revision"},
-       .has_audio_body = true});
+  router.add_route({.method = "POST",
+                    .path = "/v1/takes/{take_id}/mix",
+                    .handler = std::bind_front(&DownloadApi::mix_over_backing, this),
+                    .query_names = {"format", "gain_db", "offset_ms", "backing_gain_db",
+                                    "backing_offset_ms", "pass", "revision"},
+                    .has_audio_body = true});
   router.add_route({"GET",
                     "/v1/takes/{take_id}/stems/{member_id}",
                     std::bind_front(&DownloadApi::get_audio, this, true),
@@ -196,13 +197,20 @@ ApiReply DownloadApi::mix_over_backing(ApiRequest request) {
 
   options->backing_path = (*backing)->get_descriptor_path();
   options->backing_name = "in the body";
+  const auto warning = std::make_shared<std::string>();
+  options->report_timing_warning = [warning](const std::string& text) { *warning = text; };
   auto pending_file = queue_.run_long_task<Result<File>>(
       request.take_id, std::bind_front(exporting::open_rendered_file,
                                        queue_.make_take(*take, *passes, request.http.is_abandoned),
                                        std::nullopt, *format, *options));
   const Result<File> file = co_await pending_file;
   if (!file) co_return file.error();
-  co_return make_file_response(request.http, *file, make_audio_headers("mix", *format), *permit);
+  http::Headers headers = make_audio_headers("mix", *format);
+  if (!warning->empty()) {
+    headers["cuckoo-warning"] = fmt::format(
+        "the backing file may be off the beat: {}; backing_offset_ms corrects it", *warning);
+  }
+  co_return make_file_response(request.http, *file, std::move(headers), *permit);
 }
 
 Future<Result<std::shared_ptr<exporting::OutputFile>>> DownloadApi::receive_file(

@@ -5,6 +5,11 @@
 #include "coordinator/test_cluster.h"
 #include "tests/store/store_cluster.h"
 
+static const char* libopus_version = "libopus 1.3.1";
+
+/// Replaces the library's function.
+extern "C" const char* opus_get_version_string() { return libopus_version; }
+
 namespace cuckoo::coordinator {
 namespace {
 
@@ -75,6 +80,14 @@ TEST_F(RevisionDownloadTest, EachRevisionHasItsOwnBytesAndEtag) {
 
   cluster_.run_for(10min);  // The cache drops both files.
   EXPECT_EQ(download_stem("&revision=1"), first);
+}
+
+TEST_F(RevisionDownloadTest, AnotherVersionOfLibopusChangesTheEtag) {
+  add_packet(0, "packet");
+  cluster_.wait_for(cluster_.start_seal(store::make_description(kTakeId, 10)));
+  const std::string etag = download_stem("").first;
+  libopus_version = "libopus 1.5.2";
+  EXPECT_NE(download_stem("").first, etag);
 }
 
 TEST_F(RevisionDownloadTest, PreconditionsAreEvaluatedBeforeTheRange) {

@@ -33,6 +33,12 @@ Result<float> convert_gain(std::string_view name, double gain_db) {
   return static_cast<float>(std::pow(10, gain_db / 20));
 }
 
+Result<int64_t> convert_offset(std::string_view name, double offset_ms) {
+  if (Status status = validate_range(name, offset_ms, -kMaxOffsetMs, kMaxOffsetMs); !status)
+    return status.error();
+  return std::llround(offset_ms * kSampleRate / 1000);
+}
+
 Error make_unknown_member_error(ErrorCode code, MemberId member_id) {
   return {code, fmt::format("the take has no singer with member id {}", member_id)};
 }
@@ -64,16 +70,19 @@ Result<BlockRenderer> BlockRenderer::create(Take take, std::optional<MemberId> m
     }
     const auto gain = convert_gain("gain_db", adjustment.gain_db);
     if (!gain) return gain.error();
-    Status status = validate_range("offset_ms", adjustment.offset_ms, -kMaxOffsetMs, kMaxOffsetMs);
-    if (!status) return status.error();
-    stem->second = {*gain, std::llround(adjustment.offset_ms * kSampleRate / 1000)};
+    const auto offset_samples = convert_offset("offset_ms", adjustment.offset_ms);
+    if (!offset_samples) return offset_samples.error();
+    stem->second = {*gain, *offset_samples};
   }
   if (!options.backing_path.empty()) {
     const auto gain = convert_gain("backing_gain_db", options.backing_gain_db);
     if (!gain) return gain.error();
+    const auto offset_samples = convert_offset("backing_offset_ms", options.backing_offset_ms);
+    if (!offset_samples) return offset_samples.error();
     auto reader = audio::open_audio_file(options.backing_path, options.backing_name);
     if (!reader) return reader.error();
-    renderer.backing_.gain = *gain;
+    renderer.backing_ = {*gain, *offset_samples};
+    renderer.report_timing_warning_ = options.report_timing_warning;
     renderer.backing_reader_ = std::move(*reader);
   }
   return renderer;
@@ -139,6 +148,8 @@ Status BlockRenderer::decode_block(MemberId member_id, uint32_t block,
 
 Status BlockRenderer::load_backing_blocks(uint32_t first_block, uint32_t end_block) {
   backing_.blocks.erase(backing_.blocks.begin(), backing_.blocks.lower_bound(first_block));
+  // A file that is advanced is read past the end of the take.
+  if (backing_.offset_samples < 0) ++end_block;
   for (uint32_t block = first_block; block < end_block; ++block) {
     const auto [entry, is_new] = backing_.blocks.try_emplace(block, kBlockSamples);
     if (!is_new) continue;
@@ -147,6 +158,10 @@ Status BlockRenderer::load_backing_blocks(uint32_t first_block, uint32_t end_blo
     }
     for (float& sample : entry->second)
       sample = std::clamp(sample, -kMaxBackingSample, kMaxBackingSample);
+  }
+  if (const auto report_warning = std::exchange(report_timing_warning_, nullptr)) {
+    if (const std::string warning = backing_reader_->get_timing_warning(); !warning.empty())
+      report_warning(warning);
   }
   return {};
 }
@@ -174,6 +189,9 @@ std::vector<float> BlockRenderer::render_block(std::optional<MemberId> member_id
   const int64_t first_sample = block * kBlockSamples - kReleaseSamples;
   for (const auto& [id, stem] : stems_) stem.add_to(sum, first_sample);
   backing_.add_to(sum, first_sample);
+  // The cuts at the file's ends can overshoot too.
+  if (block == 0) std::fill_n(sum.begin(), kReleaseSamples, 0.0F);
+  if (block + 1 == get_block_count()) std::fill_n(sum.rbegin(), kAttackSamples, 0.0F);
   limit_peaks(sum);
   return {sum.begin() + kReleaseSamples, sum.end() - kAttackSamples};
 }

@@ -57,6 +57,8 @@ class BlockRenderer {
   std::map<MemberId, Track> stems_;
   Track backing_;
   std::unique_ptr<audio::AudioReader> backing_reader_;
+  /// Null after the first blocks.
+  std::function<void(const std::string&)> report_timing_warning_;
 };
 
 }  // namespace cuckoo::exporting

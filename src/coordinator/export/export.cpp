@@ -7,8 +7,8 @@
 #include <cmath>
 
 #include "coordinator/export/file_encoder.h"
-#include "coordinator/export/lookahead_limiter.h"
 #include "coordinator/export/parallel.h"
+#include "coordinator/export/true_peak.h"
 #include "platform/files.h"
 
 namespace cuckoo::exporting {

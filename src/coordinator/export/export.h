@@ -93,8 +93,11 @@ struct MixOptions {
   /// Any file that audio::open_audio_file reads, or empty. It is cut at the end of the take.
   std::filesystem::path backing_path;
   double backing_gain_db = 0;
+  double backing_offset_ms = 0;  ///< -1000 to 1000. Positive delays the backing file.
   /// Replaces `backing_path` in errors, unless it is empty.
   std::string backing_name;
+  /// Receives what had to be guessed about the backing file's timing, on the rendering thread.
+  std::function<void(const std::string&)> report_timing_warning;
 };
 
 /// A rendered file whose bytes depend only on the take and the options, so byte ranges served by

@@ -17,9 +17,11 @@
 #include <random>
 #include <sstream>
 
+#include "audio/file/audio_file.h"
 #include "audio/opus_codec.h"
 #include "coordinator/export/lookahead_limiter.h"
 #include "coordinator/export/stem_packets.h"
+#include "coordinator/export/true_peak.h"
 
 namespace cuckoo::exporting {
 namespace {
@@ -255,8 +257,8 @@ TEST_F(ExportTest, ASilentPassDoesNotReplaceASungOne) {
   }
 }
 
-// Expected failure (WRONG-42): the stem should keep the earlier pass.
-TEST_F(ExportTest, ACoughReplacesTheEarlierPass) {
+// A whisper and a beatboxer have no pitch either.
+TEST_F(ExportTest, SoundWithoutPitchReplacesTheEarlierPass) {
   record_duet(300);
   const uint32_t second_pass = add_segment(0, 300);
   record_tone(1, second_pass, 0, 300, kRoomNoise);
@@ -363,6 +365,52 @@ TEST_F(ExportTest, TheLargestFiniteBackingSamplesAreLimited) {
     EXPECT_NEAR(mix[1000], kMixCeiling, 1e-3) << gain_db;
     EXPECT_GT(find_frames_peak(mix, 100, 200), 0.3) << gain_db;
   }
+}
+
+TEST_F(ExportTest, TheTruePeakOfALoudMixIsLimitedInEveryFormat) {
+  record_duet(300);
+  // Clipped noise has peaks between its samples, and more after lossy coding.
+  std::minstd_rand random(1);
+  Samples backing(6 * kSampleRate);
+  float level = 0;
+  for (float& sample : backing) {
+    level = 0.7F * level + std::uniform_real_distribution(-1.0F, 1.0F)(random);
+    sample = std::clamp(level, -1.0F, 1.0F);
+  }
+  ASSERT_TRUE(audio::write_wav_file(directory / "backing.wav", backing));
+  for (const AudioFormat format : {AudioFormat::kWav, AudioFormat::kFlac, AudioFormat::kOggOpus}) {
+    run_export({.mix_format = format, .mix = {.backing_path = directory / "backing.wav"}});
+    const std::string name = fmt::format("mix.{}", get_extension(format));
+    EXPECT_EQ(read_samples(name).size(), backing.size());
+    const std::string log = run_tool("ffmpeg -nostdin -af ebur128=peak=true -f null - -i", name);
+    const double true_peak_db = std::stod(log.substr(log.rfind("Peak:") + 5));
+    EXPECT_LE(true_peak_db, -0.9) << name;
+    EXPECT_GT(true_peak_db, -2.5) << name;
+  }
+}
+
+TEST_F(ExportTest, AGuessAtTheBackingFilesDelayIsReportedAndCanBeCorrected) {
+  record_duet(250);
+  constexpr Tone kBackingTone = {997, 0.3};
+  Samples backing(7 * kSampleRate);
+  for (size_t index = 0; index < backing.size(); ++index)
+    backing[index] = kBackingTone.get_sample(index);
+  ASSERT_TRUE(audio::write_wav_file(directory / "backing.wav", backing));
+  run_tool("ffmpeg -nostdin -i backing.wav -write_xing 0", "backing.mp3");
+  std::vector<std::string> warnings;
+  for (const int offset_ms : {-700, 300}) {
+    run_export({.mix = {.adjustments = {{1, {.gain_db = -120}}, {2, {.gain_db = -120}}},
+                        .backing_path = directory / "backing.mp3",
+                        .backing_offset_ms = 1.0 * offset_ms,
+                        .report_timing_warning = [&](const std::string& text) {
+                          warnings.push_back(text);
+                        }}});
+    const auto get_expected = [&](int64_t position) {
+      return kBackingTone.get_sample(position - 48 * offset_ms);
+    };
+    EXPECT_GT(compute_snr_db(read_samples("mix.wav"), 20, 250, get_expected), 20) << offset_ms;
+  }
+  EXPECT_THAT(warnings, testing::ElementsAre(HasSubstr("23 ms is assumed"), HasSubstr("23 ms")));
 }
 
 TEST_F(ExportTest, SyncsTheParentOfEachDirectoryThatItCreates) {

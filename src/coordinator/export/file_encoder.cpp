@@ -4,8 +4,8 @@
 
 #include <sndfile.hh>
 
-#include "audio/opus_codec.h"
 #include "coordinator/export/ogg_opus_stream.h"
+#include "coordinator/export/opus_mix_encoder.h"
 #include "coordinator/export/stem_packets.h"
 #include "coordinator/export/wav.h"
 
@@ -103,38 +103,13 @@ class OpusStemEncoder final : public FileEncoder {
   OggOpusStream stream_;
 };
 
-class OpusMixEncoder final : public FileEncoder {
- public:
-  explicit OpusMixEncoder(EncoderTarget target)
-      : target_(std::move(target)),
-        stream_(audio::kCodecDelaySamples, target_.renderer.get_sample_count()) {}
-
-  Status write_block(uint32_t block) override {
-    std::vector<float> samples = target_.renderer.render_block(std::nullopt, block);
-    // One more frame flushes the encoder's look-ahead.
-    if (block + 1 == target_.renderer.get_block_count()) {
-      samples.resize(samples.size() + kFrameSamples);
-    }
-    for (size_t offset = 0; offset < samples.size(); offset += kFrameSamples) {
-      const auto frame = std::span(samples).subspan(offset, kFrameSamples);
-      stream_.append_packet(as_string_view(encoder_.encode_frame(frame)));
-    }
-    return target_.file->append_bytes(stream_.take_pages());
-  }
-
- private:
-  EncoderTarget target_;
-  audio::Encoder encoder_{{.complexity = 4, .bitrate = 96'000}};
-  OggOpusStream stream_;
-};
-
 }  // namespace
 
 std::unique_ptr<FileEncoder> create_file_encoder(AudioFormat format, const EncoderTarget& target) {
   if (format == AudioFormat::kWav) return std::make_unique<WavEncoder>(target);
   if (format == AudioFormat::kFlac) return std::make_unique<FlacEncoder>(target);
   if (target.member_id) return std::make_unique<OpusStemEncoder>(target);
-  return std::make_unique<OpusMixEncoder>(target);
+  return create_opus_mix_encoder(target);
 }
 
 }  // namespace cuckoo::exporting

@@ -4,13 +4,9 @@
 #include <cmath>
 #include <vector>
 
-namespace cuckoo::exporting {
+#include "coordinator/export/true_peak.h"
 
-float find_peak(std::span<const float> samples) {
-  float peak = 0;
-  for (const float sample : samples) peak = std::max(peak, std::abs(sample));
-  return peak;
-}
+namespace cuckoo::exporting {
 
 void limit_peaks(std::span<float> samples) {
   constexpr int kStepSamples = 120;
@@ -21,8 +17,8 @@ void limit_peaks(std::span<float> samples) {
   const size_t step_count = samples.size() / kStepSamples;
   std::vector<float> gains(step_count + 1, 1);
   for (size_t step = 0; step < step_count; ++step) {
-    const float peak = find_peak(samples.subspan(step * kStepSamples, kStepSamples));
-    const float allowed_gain = kMixCeiling / std::max(peak, kMixCeiling);
+    const float peak = find_true_peak(samples, step * kStepSamples, kStepSamples, kMixCeiling);
+    const float allowed_gain = kMixCeiling / peak;
     gains[step] = std::min(gains[step], allowed_gain);
     gains[step + 1] = std::min(allowed_gain, gains[step] + kMaxRisePerStep);
   }

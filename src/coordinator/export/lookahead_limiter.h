@@ -4,7 +4,7 @@
 
 namespace cuckoo::exporting {
 
-/// -1 dBFS, which leaves headroom for lossy coding.
+/// -1 dBTP.
 inline constexpr float kMixCeiling = 0.891F;
 
 /// The gain at a sample depends on only this many samples before it and after it, so any part of a
@@ -12,11 +12,8 @@ inline constexpr float kMixCeiling = 0.891F;
 inline constexpr int kReleaseSamples = 48'000;
 inline constexpr int kAttackSamples = 960;
 
-/// Returns the largest magnitude.
-float find_peak(std::span<const float> samples);
-
-/// Scales `samples`, a whole number of frames, by a piecewise linear gain such that none exceeds
-/// kMixCeiling. The gain is exactly 1 away from such peaks.
+/// Scales `samples`, a whole number of frames, by a piecewise linear gain such that their true peak
+/// is at most kMixCeiling. The gain is exactly 1 away from such peaks.
 void limit_peaks(std::span<float> samples);
 
 }  // namespace cuckoo::exporting

@@ -59,6 +59,12 @@ Status OutputFile::append_bytes(std::string_view bytes) {
   return {};
 }
 
+Status OutputFile::clear_content() {
+  if (::ftruncate(descriptor_, 0) != 0 || ::lseek(descriptor_, 0, SEEK_SET) != 0)
+    return make_errno_error("write", path_);
+  return {};
+}
+
 Status OutputFile::sync_content() {
   if (::fsync(descriptor_) != 0) return make_errno_error("write", path_);
   return {};

@@ -19,6 +19,7 @@ class OutputFile final : public RenderedFile {
   ~OutputFile() override;
 
   Status append_bytes(std::string_view bytes);
+  Status clear_content();
   Status sync_content();
   Status publish_as(const std::filesystem::path& path);
   /// Opens the file within this process, even if it has no name.
