@@ -93,11 +93,19 @@ async function checkErasedSinger({ page, cluster }) {
   await page.getByRole("alert").waitFor({ state: "hidden" });
 }
 
+async function checkUntouchedPageDropsErasedSinger({ page, cluster }) {
+  const earlierMixUrl = await getPlayerProperty(page, "src");
+  await cluster.callApi("DELETE", "/v1/users/Cy");
+  await findSoloButton(page, "Cy").waitFor({ state: "detached" });
+  assert.notEqual(await getPlayerProperty(page, "src"), earlierMixUrl);
+}
+
 async function checkDeletedTake({ page, cluster, takePath }) {
   await cluster.callApi("DELETE", takePath);
-  await page.locator(".waveform").first().click();
   assert.match(await page.getByRole("alert").textContent(), /deleted/);
   assert.ok(await page.locator("audio").isHidden());
+  assert.equal(await page.locator(".track").count(), 0);
+  assert.equal(await getPlayerProperty(page, "readyState"), 0);
 }
 
 test("the share page during faults", async (t) => {
@@ -115,6 +123,7 @@ test("the share page during faults", async (t) => {
     checkIncompleteLink,
     checkExpiredLink,
     checkErasedSinger,
+    checkUntouchedPageDropsErasedSinger,
     checkDeletedTake,
   ];
   for (const check of checks) {

@@ -8,6 +8,8 @@ const BUCKET_COUNT = 900;
 const MIX_FORMATS = { opus: "Ogg Opus", flac: "FLAC", wav: "WAV" };
 const MIN_RETRY_DELAY_MS = 1000;
 const MAX_RETRY_DELAY_MS = 16_000;
+/** How long an open page can keep a deleted take or an erased singer. */
+const REFRESH_INTERVAL_MS = 5000;
 /**
  * By HTTP status, the failures that no retry can fix.
  * @type {Record<number, string>}
@@ -160,14 +162,22 @@ function showTake(take) {
   selectSource(document.querySelector(`[data-stem="${sourcePath}"]`) ? sourcePath : "/mix");
 }
 
+/** Drops the names and the audio that the page has loaded. */
+function removeTake() {
+  audio.removeAttribute("src");
+  audio.load();
+  getElement("#take").hidden = true;
+  for (const selector of ["h1", "#details", "#tracks"]) getElement(selector).replaceChildren();
+  document.title = "Cuckoo Stage take";
+  shownTake = null;
+}
+
 /** @param {Error} error */
 function showFailure(error) {
   const permanentCause = error instanceof ApiError && PERMANENT_FAILURES[error.status];
   if (permanentCause) {
     showError(`This take cannot be shown: ${permanentCause}.`);
-    audio.pause();
-    getElement("#take").hidden = true;
-    shownTake = null;
+    removeTake();
     return;
   }
   const isOffline = error instanceof ApiError && error.status === 0;
@@ -209,6 +219,11 @@ function refreshTake() {
   return pendingRefresh;
 }
 
+/** A page that is neither seen nor heard sends no request. One that failed has its retry timer. */
+function refreshOpenTake() {
+  if (shownTake && !retryTimer && !(document.hidden && audio.paused)) refreshTake();
+}
+
 /** After an error, the browser's own controls do not load the source again. */
 async function retryLoading() {
   clearTimeout(retryTimer);
@@ -222,8 +237,11 @@ for (const [format, label] of Object.entries(MIX_FORMATS)) {
   );
 }
 // An audio element does not tell why a request failed, and retries some failures silently.
-for (const type of ["error", "seeking", "stalled"]) audio.addEventListener(type, refreshTake);
+for (const type of ["error", "play", "seeking", "stalled"])
+  audio.addEventListener(type, refreshTake);
 audio.addEventListener("loadedmetadata", () => shownTake && showError(""));
 addEventListener("online", retryLoading);
+document.addEventListener("visibilitychange", refreshOpenTake);
+setInterval(refreshOpenTake, REFRESH_INTERVAL_MS);
 animatePlayhead();
 refreshTake();

@@ -328,6 +328,14 @@ TEST_F(TakeApiTest, OnlyTheApiKeyGetsTheCauseOfAServerError) {
   }
 }
 
+TEST_F(TakeApiTest, OnlyALinkIgnoresUnknownQueryParameters) {
+  finish_take(1);
+  const std::string token = call_api<api::Link>("POST", get_take_path(1) + "/links")->token();
+  EXPECT_TRUE(call_api<api::Take>("GET", get_take_path(1) + "?fbclid=a&token=" + token, ""));
+  EXPECT_THAT(call_api<api::Take>("GET", get_take_path(1) + "?fbclid=a").error().message,
+              testing::HasSubstr("unknown query parameter fbclid"));
+}
+
 TEST_F(TakeApiTest, LinkHidesANameThatDefaultedToTheUserId) {
   cluster.append_range({kRoomId, 1}, 0, 10);
   ASSERT_TRUE(cluster.wait_until_saved());

@@ -41,12 +41,16 @@ Status bind_placeholder(const std::string& name, const std::string& text, ApiReq
   return {};
 }
 
-Status check_query_names(const Route& route, const ApiRequest& request) {
+Status check_query_names(const Route& route, ApiRequest& request) {
+  if (route.access == Access::kApiKeyOrLink && request.query.contains("token")) {
+    // Messengers and mail services append their own parameters to a link.
+    std::erase_if(request.query, [&](const auto& entry) {
+      return entry.first != "token" && std::ranges::count(route.query_names, entry.first) == 0;
+    });
+    return {};
+  }
   for (const auto& [name, value] : request.query) {
-    if (std::ranges::count(route.query_names, name) != 0 ||
-        (name == "token" && route.access == Access::kApiKeyOrLink)) {
-      continue;
-    }
+    if (std::ranges::count(route.query_names, name) != 0) continue;
     return Error{ErrorCode::kInvalidArgument,
                  fmt::format("unknown query parameter {}; accepted: [{}]",
                              api::percent_encode(name), fmt::join(route.query_names, ", "))};
