@@ -94,6 +94,7 @@ pb::TakeDescription TakeLinks::describe_take(pb::TakeDescription take) const {
   for (pb::Participant& participant : *take.mutable_participants()) {
     // The delays and the drift are those of the mixer that served the participant longest.
     uint32_t max_version = 0;
+    bool is_partial = false;
     for (const pb::LinkShare& share : shares_) {
       if (share.take_number() != take.number() || share.member_id() != participant.member_id())
         continue;
@@ -101,6 +102,8 @@ pb::TakeDescription TakeLinks::describe_take(pb::TakeDescription take) const {
       total = share.version() > max_version ? add_counters(share.link(), total)
                                             : add_counters(total, share.link());
       max_version = std::max(max_version, share.version());
+      is_partial |= share.source_id() != source_id_;
+      total.set_is_partial(is_partial);
     }
   }
   return take;

@@ -56,9 +56,9 @@ uint32_t measure_min_concealed_count(Duration crash_delay) {
     cluster.run_for(5s);
     EXPECT_TRUE(cluster.apply_command(kRoomId, make_command(pb::COMMAND_STOP)));
     cluster.run_for(5s);
-    min_concealed_count =
-        std::min(min_concealed_count,
-                 cluster.sealed_takes.at(0).participants().at(0).link().concealed_frames());
+    const pb::LinkReport& link = cluster.sealed_takes.at(0).participants().at(0).link();
+    EXPECT_TRUE(link.is_partial());
+    min_concealed_count = std::min(min_concealed_count, link.concealed_frames());
   }
   return min_concealed_count;
 }
@@ -67,9 +67,23 @@ TEST(TakeLinksTest, FiguresHaveAGapThatEndsHalfASecondBeforeACrash) {
   EXPECT_GE(measure_min_concealed_count(500ms), 15);
 }
 
-// Expected failure (WRONG-42): the figures should have the gap at every time of the crash.
-TEST(TakeLinksTest, FiguresOmitAGapJustBeforeACrash) {
+TEST(TakeLinksTest, FiguresThatOmitAGapJustBeforeACrashArePartial) {
   EXPECT_LT(measure_min_concealed_count(0ms), 10) << "of about 20";
+}
+
+TEST(TakeLinksTest, FiguresOfASinglePrimaryAreNotPartial) {
+  constexpr RoomId kRoomId = 7;
+  MixerCluster cluster(3);
+  ASSERT_TRUE(cluster.create_room(kRoomId, 4));
+  cluster.add_singer(kRoomId, "ana");
+  cluster.run_for(2s);
+  for (const pb::CommandKind kind : {pb::COMMAND_PLAY, pb::COMMAND_STOP}) {
+    ASSERT_TRUE(cluster.apply_command(kRoomId, make_command(kind)));
+    cluster.run_for(5s);
+  }
+  const pb::LinkReport& link = cluster.sealed_takes.at(0).participants().at(0).link();
+  EXPECT_GT(link.mixed_frames(), 200);
+  EXPECT_FALSE(link.is_partial());
 }
 
 }  // namespace
