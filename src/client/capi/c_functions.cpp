@@ -1,6 +1,7 @@
 #include <fmt/core.h>
 #include <openssl/crypto.h>
 
+#include "base/http/http.h"
 #include "base/log_handler.h"
 #include "base/text.h"
 #include "client/capi/library_log.h"
@@ -60,8 +61,7 @@ Status validate_coordinators(const CuckooConfig& config) {
   for (size_t index = 0; index < config.coordinator_count; ++index) {
     const std::string_view origin =
         config.coordinators[index] != nullptr ? config.coordinators[index] : "";
-    if ((!origin.starts_with("http://") && !origin.starts_with("https://")) ||
-        origin.ends_with('/')) {
+    if (!http::parse_origin(origin)) {
       return make_argument_error(
           fmt::format("config.coordinators[{}] is not of the form http(s)://HOST:PORT", index));
     }
