@@ -1,5 +1,6 @@
 #include <fmt/format.h>
 
+#include <cmath>
 #include <deque>
 
 #include "app/config/addresses.h"
@@ -12,6 +13,7 @@
 #include "mixer/engine/calibration.h"
 #include "mixer/mixer.h"
 #include "mixer/realtime/session_cipher.h"
+#include "platform/server/cpu_quota.h"
 #include "platform/server/heap.h"
 #include "platform/server/library_pages.h"
 #include "platform/server/mix_thread.h"
@@ -104,7 +106,7 @@ Duration measure_engine_cost(engine::EngineKind engine) {
 }
 
 Result<mixer::MixerOptions> choose_mixing_options(const config::NodeConfig& config,
-                                                  size_t thread_count) {
+                                                  size_t thread_count, double core_share) {
   const std::optional<engine::EngineKind> engine =
       config.engine.empty() ? engine::kDefaultEngineKind : engine::parse_engine_kind(config.engine);
   if (!engine) return make_setting_error("engine", "unknown engine " + quote_text(config.engine));
@@ -131,7 +133,14 @@ Result<mixer::MixerOptions> choose_mixing_options(const config::NodeConfig& conf
     options.thread_seat_limit =
         mixer::compute_thread_seat_limit({.engine_cost_per_member = measure_engine_cost(*engine),
                                           .uses_xdp = !config.xdp_interface.empty(),
-                                          .thread_count = thread_count});
+                                          .thread_count = thread_count,
+                                          .core_share = core_share});
+    if (options.thread_seat_limit < kMaxSeats) {
+      return make_setting_error("threads",
+                                fmt::format("the CPU quota leaves each of {} mix threads {:.2f} "
+                                            "cores, which is too little for a room",
+                                            thread_count, core_share));
+    }
   }
   log_info("engine {}, {} seats per mix thread", engine::get_engine_name(*engine),
            options.thread_seat_limit);
@@ -145,10 +154,16 @@ class MixerService final : public Service {
     if (context.config.threads > kMaxThreadCount) {
       return make_setting_error("threads", fmt::format("exceeds {}", kMaxThreadCount));
     }
-    const size_t thread_count = context.config.threads == 0 ? cores.size() : context.config.threads;
+    const std::optional<double> quota = platform::read_cpu_quota();
+    if (quota) log_info("the CPU quota is {:.2f} cores", *quota);
+    const size_t core_count =
+        quota ? std::min(cores.size(), static_cast<size_t>(std::ceil(*quota))) : cores.size();
+    const size_t thread_count = context.config.threads == 0 ? core_count : context.config.threads;
+    const double core_share = quota ? std::min(*quota / static_cast<double>(thread_count), 1.0) : 1;
     const auto families = parse_media_addresses(context.config, thread_count);
     if (!families) return families.error();
-    Result<mixer::MixerOptions> options = choose_mixing_options(context.config, thread_count);
+    Result<mixer::MixerOptions> options =
+        choose_mixing_options(context.config, thread_count, core_share);
     if (!options) return options.error();
     options->cluster_secret = context.cluster_secrets.front();
     options->accepted_secrets = {context.cluster_secrets.begin() + 1,

@@ -18,8 +18,11 @@ uint32_t compute_thread_seat_limit(const SeatCosts& costs) {
   // The engine is this much slower while the core's other hardware thread is busy.
   const Duration price = costs.engine_cost_per_member * 3 / 2 +
                          (costs.uses_xdp ? kXdpOverheadPerMember : kSocketOverheadPerMember);
+  // A thread with few members spends more on wake-ups for each; see journal/seat-price.md.
+  constexpr double kWakeUpShare = 0.06;
+  const double share = std::max((costs.core_share - kWakeUpShare) / (1 - kWakeUpShare), 0.0);
   // All mix threads share one control thread.
-  return std::min<size_t>(kBudgetPerCore / price,
+  return std::min<size_t>(static_cast<size_t>(share * kBudgetPerCore / price),
                           kBudgetPerCore / kControlCostPerMember / costs.thread_count);
 }
 

@@ -11,6 +11,8 @@ struct SeatCosts {
   Duration engine_cost_per_member{};
   bool uses_xdp = false;
   size_t thread_count = 1;
+  /// The part of a core that the CPU quota leaves each thread.
+  double core_share = 1;
 };
 
 /// Returns MixerOptions::thread_seat_limit.
