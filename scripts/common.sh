@@ -16,7 +16,7 @@ build_preset() {
   local preset=$1
   shift
   cmake --preset "$preset" --log-level=WARNING >/dev/null
-  ninja -C "build/$preset" -j "$job_count" -k 0 "$@"
+  nice ninja -C "build/$preset" -j "$job_count" -k 0 "$@"
 }
 
 # extract_commands PAGE PATTERN: prints the code blocks of docs/PAGE.md that match PATTERN.
