@@ -9,7 +9,7 @@ Journal entries still name those scripts; they are in commit 3f11dee7.
 | Port every script | Rejected. Most fixes came with a simulator or unit test, which is deterministic and takes milliseconds. A second, slower copy finds nothing more |
 | Port what only real processes show, and what had no other test | Chosen: filesystems, name servers, a real etcd, terminals, process exit and the runbooks |
 
-Of 390 scripts and workloads, 47 are ported to `tests/regression`, 306 are covered by another test in CI, 28 test a withdrawn promise, and 6 are measurements, now in `tests/load`.
+Of 390 scripts and workloads, 64 are ported to `tests/regression`, 289 are covered by another test in CI, 28 test a withdrawn promise, and 6 are measurements, now in `tests/load`.
 
 **Reliability.** A test asserts an outcome and no duration. Where a script checked that a call returns within its timeout on a slow disk, the test hangs the disk for good, and checks that the call returns.
 Where a script counted lost frames within a second, the test checks that a loss is reported, and the exact count is left to `SpoolTest`.
@@ -60,7 +60,7 @@ A program checked that each named test exists.
 | `client/slow_sync_blocks_destroy.py` | HANG-26 | Ported to `test_blocked_calls.py::test_destruction_returns_while_syncs_hang`; covered by `ThreadedDiskQueueTest.OneSyncServesAllWritesThatWaitedForASlowOne` |
 | `client/suspended_process_locks_spool.py` | HANG-27 | Covered by `ThreadedSpoolDirectoryTest.OpensWhileASuspendedAppHoldsTheDirectoryLock` |
 | `client/expired_takes_starve_upload.py` | HANG-28 | Covered by `SpoolTest.TakesThatKeepFailingStarveNoOther` |
-| `history/erasures_stall_indexers.py` | HANG-29 | Covered by `EventFeedTest.ErasureTakesFarLessTimeThanReadingEveryEvent` |
+| `history/erasures_stall_indexers.py` | HANG-29 | Covered by `StoredEventsTest.ConcurrentErasuresOfUsersInOneSegmentAllSucceed` (it checks no duration; the feed that the script stalled was replaced) |
 | `operator/replaced_mixer_keeps_idle_rooms.py` | HANG-30 | Covered by `DuplicateIdTest.MixerHandsOverItsRoomsOnceAnotherProcessKeepsItsId` |
 | `operator/moved_stores_unreachable.py` | HANG-31 | Covered by `Placement.StoresThatReturnAtAnUnreachableAddressGetNoGroups` |
 | `operator/rotated_secret_refuses_own_disks.py` | HANG-32 | Covered by `Placement.StoresThatOnceMissedTheirMountsAcceptTheirDisksAfterASecretRotation` |
@@ -73,9 +73,9 @@ A program checked that each named test exists.
 | `client/thread_limit_aborts_app.py` | HANG-38 | Covered by `DiskQueueTest.DestructionDrainsWhileThreadsAreRefused`, `LibraryLogDeathTest.ARefusedThreadDoesNotAbortTheApp` |
 | `operator/unconfirmed_map_blocks_unrelated_takes.py` | HANG-39 | Covered by `Placement.RestartUnderAnUnconfirmedMapBlocksNoTakeWithTwoReplicas` |
 | `operator/foreign_disk_after_etcd_loss.py` | HANG-40 | Covered by `Placement.DiskOfAnotherClusterUnderAStoresIdYieldsAfterALossOfEtcd` |
-| `known/request_gate_stays_closed.py` | HANG-41 | Covered by `Trust.RequestGateReopensWithoutEtcdWhileHeldPollsTimeOut` |
+| `known/request_gate_stays_closed.py` | HANG-41 | Ported to `test_outdated_stores.py::test_store_answers_after_a_stall_without_etcd_mixers_and_one_peer` |
 | `platform/closed_terminal_aborts_sing.py` | HANG-42 | Ported to `test_command_io_errors.py::test_sing_exits_in_order_when_its_terminal_closes` |
-| `known/stale_mark_damages_restarted_store.py` | HANG-45 | Covered by `Trust.MarkOfAnOldDiskDoesNotDamageItsSuccessorAfterARestart` |
+| `known/stale_mark_damages_restarted_store.py` | HANG-45 | Ported to `test_outdated_stores.py::test_mixer_that_slept_through_a_rebuild_does_not_discredit_the_rebuilt_store` |
 | `api/exit_after_late_dlopen.py` | HANG-47 | Ported to `test_app_exit.py::test_upload_at_exit_after_dlopen` |
 | `api/exit_crashes_app.py` | HANG-47 | Ported to `test_app_exit.py::test_exit_during_an_https_request` |
 | `operator/rebuild_never_ends_while_rooms_sing.py` | HANG-48 | Covered by `Trust.LongRebuildDoesNotKeepUpdatingThePlacementMap`, `Trust.RebuildOfOpenTakesEndsDuringUpdatesOfTheMapThatMoveNoGroup` |
@@ -105,11 +105,11 @@ A program checked that each named test exists.
 | `client/upload_over_other_device.py` | LOSS-10 | Covered by `UploadPermissionTest.FramesAtPositionsThatAnotherRunSavedAreRefused` |
 | `history/replaced_device_upload.py` | LOSS-10 | Covered by `UploadPermissionTest.FramesAtPositionsThatAnotherRunSavedAreRefused` |
 | `client/upload_accepts_foreign_reply.py` | LOSS-11 | Covered by `CoordinatorPoolTest.SuccessStatusWithAForeignBodyIsAnUnknownOutcome` |
-| `api/feed_lost_at_etcd_restart.py` | LOSS-12 | Covered by `EventFeedTest.CursorSurvivesAnEtcdRestartAfterAQuietPeriod` |
-| `history/feed_lost_at_etcd_restart.py` | LOSS-12 | Covered by `EventFeedTest.CursorSurvivesAnEtcdRestartAfterAQuietPeriod` |
-| `api/feed_lost_at_rolling_restart.py` | LOSS-13 | Covered by `EventFeedTest.CursorSurvivesRestartsThatWaitOnlyForReadiness` |
-| `history/feed_lost_at_restart_of_six.py` | LOSS-13 | Covered by `IndexerTest.RestartedIndexerIsReadyOnlyOnceItsSuccessorHasTheEvents` |
-| `history/feed_lost_at_rolling_restart.py` | LOSS-13 | Covered by `EventFeedTest.CursorSurvivesRestartsThatWaitOnlyForReadiness` |
+| `api/feed_lost_at_etcd_restart.py` | LOSS-12 | Ported to `test_event_feed.py::test_cursor_returns_every_event_after`; covered by `EventFeedTest.CursorSurvivesAnEtcdRestartAfterAQuietPeriod` |
+| `history/feed_lost_at_etcd_restart.py` | LOSS-12 | Ported to `test_event_feed.py::test_cursor_returns_every_event_after`; covered by `EventFeedTest.CursorSurvivesAnEtcdRestartAfterAQuietPeriod` |
+| `api/feed_lost_at_rolling_restart.py` | LOSS-13 | Ported to `test_event_feed.py::test_cursor_returns_every_event_after`; covered by `EventFeedTest.CursorSurvivesRestartsThatWaitOnlyForReadiness` |
+| `history/feed_lost_at_restart_of_six.py` | LOSS-13 | Ported to `test_event_feed.py::test_cursor_returns_every_event_after` |
+| `history/feed_lost_at_rolling_restart.py` | LOSS-13 | Ported to `test_event_feed.py::test_cursor_returns_every_event_after`; covered by `EventFeedTest.CursorSurvivesRestartsThatWaitOnlyForReadiness` |
 | `operator/restored_store_up_without_chunks.py` | LOSS-14 | Covered by `LastCopy.StoreWhoseIndexIsNewerThanItsFilesIsActiveOnlyOnceItIsRepaired` |
 | `known/seek_lost_with_etcd_and_mixers.py` | LOSS-15 | Covered by `UploadPermissionTest.TakeThatTheStoresRecoveredAcceptsASegmentThatTheyMissed` |
 | `privacy/frames_refused_after_33_joins.py` | LOSS-16 | Covered by `RoomLimitTest.EveryAdmittedRunCanDeclareAndUnmute` |
@@ -122,11 +122,11 @@ A program checked that each named test exists.
 | `client/upload_expired_by_one_machine_clock.py` | LOSS-22 | Covered by `UploadPermissionTest.WrongClocksThatDatedTheRoomDoNotEndTheUploadPeriod` |
 | `mixer/previous_client_stalls_after_mute.py` | LOSS-23 | Withdrawn: needs a program of f00763d or 0.1.0 |
 | `operator/feed_lost_when_indexers_are_retired.py` | LOSS-26 | Covered by `EventFeedTest.CursorSurvivesTheReplacementOfAllIndexers` |
-| `history/copied_events_lost_while_source_is_down.py` | LOSS-27 | Covered by `EventFeedTest.CopiedEventsOutlastASourceThatIsDownAtTheStartOrTheEndOfTheCut` |
-| `history/feed_lost_after_cut_from_etcd.py` | LOSS-27 | Covered by `EventFeedTest.IndexersCompactTheHistoryAndKeepItWhileAllAreCutFromEtcd` |
-| `history/feed_lost_at_restart_after_compaction.py` | LOSS-27 | Covered by `EventFeedTest.IndexersThatAreCutFromEtcdKeepTheEventsOfOneThatRestartsAfterCompacting` |
-| `history/feed_lost_at_restart_during_cut.py` | LOSS-27 | Covered by `EventFeedTest.CursorSurvivesRestartsOfOneIndexerWhileTheOthersAreCutFromEtcd` |
-| `history/feed_lost_beside_fourth_coordinator.py` | LOSS-27 | Covered by `EventFeedTest.CursorSurvivesIfASuccessorCompactsWhileAllIndexersAreCutOff` |
+| `history/copied_events_lost_while_source_is_down.py` | LOSS-27 | Covered by `EventFeedTest.CursorSurvivesIfTheOnlyConnectedIndexerRestartsAfterCompacting`, `EventFeedTest.CursorSurvivesTheLossOfAllCoordinatorsAndOfEtcdsHistory` |
+| `history/feed_lost_after_cut_from_etcd.py` | LOSS-27 | Covered by `EventFeedTest.CommandsDuringALongCutOfAllCoordinatorsFromEtcdKeepTheirEvents` |
+| `history/feed_lost_at_restart_after_compaction.py` | LOSS-27 | Ported to `test_event_feed.py::test_cursor_returns_every_event_after`; covered by `EventFeedTest.CursorSurvivesIfTheOnlyConnectedIndexerRestartsAfterCompacting` |
+| `history/feed_lost_at_restart_during_cut.py` | LOSS-27 | Ported to `test_event_feed.py::test_cursor_returns_every_event_after` |
+| `history/feed_lost_beside_fourth_coordinator.py` | LOSS-27 | Covered by `EventFeedTest.CursorSurvivesTheLossOfAllCoordinatorsAndOfEtcdsHistory`, `EventFeedTest.IndexerThatMissedRevisionsServesTheirEvents` |
 | `client/wrong_clock_drops_unreadable_file.py` | LOSS-28 | Covered by `SpoolTest.AnUnreadableFileIsGivenUpOnlyIfACoordinatorRefusesTheTakeToo` |
 | `client/long_backlog_stalls_short_uploads.py` | LOSS-29 | Covered by `SpoolTest.APacedUploadOfALongBacklogStaysWithinTheStoresChunkQuota` |
 | `client/rejected_token_drops_declaration.py` | LOSS-30 | Covered by `SpoolTest.AnExpiredDeclarationWhoseTokenIsRejectedWaitsForTheNextLaunch` |
@@ -134,10 +134,10 @@ A program checked that each named test exists.
 | `client/retired_token_keeps_upload_unavailable.py` | LOSS-30 | Covered by `SpoolTest.ARejectedDeclarationStaysPendingUnlessItHasExpiredByBothClocks`, `SpoolTest.ManyExpiredLogsWithRejectedTokensDoNotDelayLaterLaunches` |
 | `operator/old_etcd_member_takes_over.py` | LOSS-31 | Ported to `test_etcd_runbooks.py::test_old_member_that_returns_does_not_take_over_the_new_etcd` |
 | `known/former_primary_replaces_timeline.py` | LOSS-32 | Covered by `Revision.FormerPrimaryDoesNotReplaceALaterSavedTimeline` |
-| `history/former_primary_saves_replaced_device.py` | LOSS-33 | Covered by `SaveFenceTest.CutOffPrimaryWithTwoStoresSavesNothingAfterTheMute`, `SaveFenceTest.TwoCutOffMixersSaveNoPositionOfASecondDevice` |
+| `history/former_primary_saves_replaced_device.py` | LOSS-33 | Ported to `test_partitioned_primary.py::test_every_frame_that_either_device_of_a_user_counts_as_saved_is_in_the_take` |
 | `history/restarted_stores_renew_lease.py` | LOSS-33 | Covered by `SaveFenceTest.StoresThatRestartAndReturnBeforeEtcdRenewNoLease` |
 | `history/resumed_indexer_skips_events.py` | LOSS-34 | Covered by `RealProcessEtcdWatchTest.StalledWatchSkipsNoCompactedWrite` |
-| `history/feed_lost_after_cut_under_load.py` | LOSS-35 | Covered by `HistoryCompactionTest.KeepsTheBacklogOfAWatchThatCatchesUp`, `HistoryCompactionTest.KnownIssueBacklogThatDoesNotShrinkIsCompacted` |
+| `history/feed_lost_after_cut_under_load.py` | LOSS-35 | Covered by `EventFeedTest.CommandsDuringALongCutOfAllCoordinatorsFromEtcdKeepTheirEvents` |
 | `client/checkpoints_fill_spool_on_slow_disk.py` | LOSS-36 | Covered by `SpoolTest.CheckpointsOnASlowDiskLeaveTheSpaceToTheFrames` |
 | `client/checkpoints_fill_spool_under_noise_gate.py` | LOSS-36 | Covered by `SpoolTest.TheCheckpointsOfATakeWithManyGapsLeaveTheSpaceToItsFrames` |
 | `operator/damaged_directory_deleted_with_last_copy.py` | LOSS-37 | Covered by `Removal.QuarantinedFilesAreKeptIfNoPeerHasAnIntactCopyOfAnUnsealedChunk` |
@@ -170,7 +170,7 @@ A program checked that each named test exists.
 | `api/close_retry_not_found.py` | MISS-16 | Covered by `ClosedRoomTest.RetriesGetTheFirstResultAfterTheRecordIsDeleted` |
 | `api/hedged_creation_refused.py` | MISS-16 | Covered by `AdmissionTest.HedgedAttemptIsAdmittedAndALateOneReturnsItsRoom` |
 | `api/unavailable_erasure_has_effect.py` | MISS-17 | Covered by `ErasureTest.UnavailableMeansNoEffect` |
-| `api/history_copy_abandoned.py` | MISS-18 | Covered by `EventFeedTest.EventsAreCopiedFromAnIndexerThatReturnsLate` |
+| `api/history_copy_abandoned.py` | MISS-18 | Ported to `test_event_feed.py::test_cursor_returns_every_event_after` |
 | `history/removed_singer_keeps_recording.py` | MISS-19 | Covered by `OutageTest.SingerWhoIsRemovedWhileOnlineGivesUpNoFrame` |
 | `mixer/paused_take_skips_grace_period.py` | MISS-20 | Covered by `TakeEndTest.GracePeriodOfAPausedTakeCountsFromItsStop` |
 | `mixer/room_closes_at_song_end.py` | MISS-20 | Covered by `TakeEndTest.EmptyRoomStaysOpenForTwoMinutesAfterItsTake` |
@@ -203,7 +203,7 @@ A program checked that each named test exists.
 | `operator/corrupt_index_ends_drain.py` | MISS-49 | Covered by `Placement.QuarantineDoesNotEndADrain` |
 | `history/standby_stays_in_primary_rack.py` | MISS-50 | Covered by `Admission.StandbysLeaveTheRackOfANewPrimary` |
 | `mixer/muted_singer_on_slow_uplink.py` | MISS-51 | Covered by `MixRoomTest.SavesTheSecondAfterAMuteThatTheClientHasNotHeardOf` |
-| `history/cursor_conflict_while_indexer_paused.py` | MISS-52 | Covered by `EventFeedTest.CursorIsNoConflictWhileAPausedIndexerCanReturnWithItsEvents` |
+| `history/cursor_conflict_while_indexer_paused.py` | MISS-52 | Ported to `test_event_feed.py::test_cursor_returns_every_event_after` |
 | `api/streamed_files_refused.py` | MISS-53 | Covered by `AudioFileTest.ReadsFilesThatSoxWroteToAPipe`, `AudioFormatTest.IsWholeAndAlignedLikeWav` (format StreamedRf64) |
 | `client/expired_missed_take_stays_in_spool.py` | MISS-58 | Covered by `SpoolTest.GivesUpAMissedTakeAfterTheUploadPeriodOfItsRun` |
 | `history/rooms_stay_on_mixers_without_etcd.py` | MISS-60 | Covered by `Admission.FullStandbyTakesARoomFromAnUnregisteredPrimaryOnlyForACommand` |
@@ -261,8 +261,8 @@ A program checked that each named test exists.
 | `operator/rollback_undoes_removal_of_erased_user.py` | SEC-17 | Withdrawn: needs a program of f00763d or 0.1.0 |
 | `history/mute_ignored_while_etcd_fails.py` | SEC-18 | Covered by `UploadPermissionTest.WithoutEtcdOnlyFramesUpToTheStopAreDecided` |
 | `history/unmute_ignored_while_etcd_fails.py` | SEC-18 | Covered by `UploadPermissionTest.WithoutEtcdOnlyFramesUpToTheStopAreDecided` |
-| `history/former_primary_saves_muted_singer.py` | SEC-19 | Covered by `SaveFenceTest.CutOffPrimarySavesNothingAfterItsSuccessorsMute` |
-| `history/former_primary_saves_into_closed_room.py` | SEC-20 | Covered by `SaveFenceTest.CutOffPrimarySavesNoMutedFrameAfterTheRoomClosedAndTheStoresRestarted` |
+| `history/former_primary_saves_muted_singer.py` | SEC-19 | Ported to `test_partitioned_primary.py::test_no_frame_after_a_command_is_saved` |
+| `history/former_primary_saves_into_closed_room.py` | SEC-20 | Ported to `test_partitioned_primary.py::test_no_frame_after_a_command_is_saved` |
 | `history/lease_beside_unrelated_previous_peer.py` | SEC-21 | Withdrawn: needs a program of f00763d or 0.1.0 |
 | `known/deletion_undone_by_rollback.py` | WRONG-1 | Covered by `HiddenRollback.DeletedTakeDoesNotReturn` |
 | `known/keeper_returns_after_deletion.py` | WRONG-1 | Covered by `KeptMarks.RevealTheLossOfADeletionAfterALossOfEtcd` |
@@ -294,8 +294,8 @@ A program checked that each named test exists.
 | `mixer/previous_client_saves_talk_after_song.py` | WRONG-17 | Withdrawn: needs a program of f00763d or 0.1.0 |
 | `mixer/song_end_missed_without_etcd.py` | WRONG-17 | Ported to `test_song_end.py::test_nothing_past_the_end_is_saved_while_etcd_delays_the_stop` |
 | `mixer/delayed_rejoin_rewinds_room_clock.py` | WRONG-18 | Covered by `RecoveredClockTest.NoSingleWrongValueMovesTheClock` |
-| `api/feed_gap_after_history_copy.py` | WRONG-19 | Covered by `EventFeedTest.EventsAreNotCopiedFromAnIndexerThatIsBehind` |
-| `platform/restarted_indexer_copies_incomplete_events.py` | WRONG-19 | Ported to `test_stalled_etcd.py::test_coordinator_that_restarts_during_a_stall_omits_no_event` |
+| `api/feed_gap_after_history_copy.py` | WRONG-19 | Covered by `EventFeedTest.IndexerThatMissedRevisionsServesTheirEvents`, `StoredEventsTest.RandomFaultsLoseNoEventAndRestoreNoErasedUser` |
+| `platform/restarted_indexer_copies_incomplete_events.py` | WRONG-19 | Covered by `EventFeedTest.IndexerThatMissedRevisionsServesTheirEvents`, `StoredEventsTest.RandomFaultsLoseNoEventAndRestoreNoErasedUser` |
 | `api/cursor_accepted_after_etcd_loss.py` | WRONG-20 | Covered by `EventFeedTest.CursorAndEventsOfALostEtcdAreNotServed` |
 | `platform/event_feed_replays_old_events_after_new_etcd.py` | WRONG-20 | Covered by `EventFeedTest.CursorAndEventsOfALostEtcdAreNotServed` |
 | `api/stale_room_list.py` | WRONG-21 | Covered by `EventFeedTest.IndexerThatIsCutFromEtcdAnswersNothingFromItsIndex` |
@@ -303,7 +303,7 @@ A program checked that each named test exists.
 | `platform/etcd_leader_log_stall_gives_stale_answers.py` | WRONG-21 | Ported to `test_stalled_etcd.py::test_no_coordinator_answers_from_an_old_index` |
 | `platform/room_watch_down_while_lease_renews.py` | WRONG-21 | Ported to `test_stalled_etcd.py::test_no_coordinator_answers_from_an_old_index` |
 | `api/erasure_complete_with_seat.py` | WRONG-22 | Covered by `ErasureTest.IsIncompleteOnAnIndexerThatHasNotYetSeenTheSeat` |
-| `privacy/erasure_complete_during_etcd_pause.py` | WRONG-22 | Ported to `test_stalled_etcd.py::test_no_coordinator_answers_from_an_old_index`; covered by `ErasureTest.IndexerThatIsCutFromEtcdDoesNotServeTheId` |
+| `privacy/erasure_complete_during_etcd_pause.py` | WRONG-22 | Ported to `test_stalled_etcd.py::test_erasure_is_complete_only_without_a_seat_or_an_event_while_a_member_is_paused` |
 | `api/rejected_seek_applied.py` | WRONG-23 | Covered by `SingingRoom.ASeekPastTheEndStaysRejectedAfterManyRejectionsAndALongerSong` |
 | `known/late_retry_applied_again.py` | WRONG-24 | Covered by `CommandHistoryTest.RetryWithinTenMinutesReturnsTheFirstEvent`, `SingingRoom.ASeekPastTheEndStaysRejectedAfterManyRejectionsAndALongerSong` |
 | `known/seek_announced_after_position.py` | WRONG-25 | Covered by `SingingRoom.ExpectedFailureWrong25AllMixersDieBeforeTheAnnouncement` |
@@ -335,10 +335,10 @@ A program checked that each named test exists.
 | `operator/status_forgets_after_etcd_loss.py` | WRONG-38 | Covered by `StatusTest.DeadNodesAndTakeoverCountOutliveEtcd` |
 | `operator/status_stale_with_slow_etcd.py` | WRONG-38 | Covered by `StatusTest.IsStaleWhileTheStoresStatesCannotBeRead` |
 | `store/failed_store_shown_as_drained.py` | WRONG-38 | Ported to `test_store_faults.py::test_store_with_failing_writes_is_not_shown_as_drained` |
-| `operator/status_hides_full_etcd.py` | WRONG-39 | Covered by `StatusTest.NamesEtcdWhileItsWritesFailOrAreTooSlow` |
+| `operator/status_hides_full_etcd.py` | WRONG-39 | Ported to `test_stalled_etcd.py::test_status_names_etcd_while_its_quota_is_exceeded` |
 | `mixer/small_mixer_listed_as_standby.py` | WRONG-40 | Covered by `Admission.RoomsListASmallMixerOnlyIfItHoldsThem` |
 | `operator/unreachable_standby_raises_no_alert.py` | WRONG-40 | Covered by `Admission.StandbyWithoutHeartbeatsCountsAsMissing` |
-| `operator/resumed_store_displaces_replacement.py` | WRONG-44 | Covered by `Trust.FrozenStoreThatWasReplacedUnderItsIdIsDamagedWhenItResumes` |
+| `operator/resumed_store_displaces_replacement.py` | WRONG-44 | Ported to `test_outdated_stores.py::test_frozen_store_that_was_replaced_hides_no_write_when_it_resumes` |
 | `operator/truncated_index_manifest_undetected.py` | WRONG-45 | Covered by `ThreadedDisk.ManifestWithoutItsLastFlushCountsAsLostWrites` |
 | `client/unreadable_spool_subdirectory.py` | WRONG-46 | Ported to `test_spool_recovery.py::test_upload_command_fails_on_a_read_error_and_the_next_one_completes`; covered by `ThreadedSpoolDirectoryTest.ASubdirectoryThatCannotBeOpenedMakesTheUploadUnavailable` |
 | `operator/restarted_store_up_on_old_registration.py` | WRONG-48 | Ported to `test_store_faults.py::test_restarted_store_is_not_ready_before_it_has_registered`; covered by `StatusTest.RestartedNodeIsNotUpOnItsPredecessorsRegistration` |
@@ -370,7 +370,7 @@ A program checked that each named test exists.
 | `history/takeover_count_falls_at_restart.py` | WRONG-77 | Covered by `StatusTest.FirstStatusAfterARestartHasTheTakeoverCount` |
 | `mixer/abandoned_take_has_no_holes.py` | WRONG-78 | Covered by `TakeApiTest.AnAbandonedTakeListsHolesUpToTheFurthestFrameOfAnyStem` |
 | `api/itunes_cover_backing_late.py` | WRONG-79 | Covered by `AudioTimelineTest.TheDelayInAnItunesTagIsRemovedBesideOtherStreams` |
-| `known/rebuilt_store_ignores_replacement.py` | WRONG-81 | Covered by `Trust.RebuiltStoreIsDamagedByTheMarkOfItsReplacement` |
+| `known/rebuilt_store_ignores_replacement.py` | WRONG-81 | Ported to `test_outdated_stores.py::test_frozen_store_that_was_replaced_hides_no_write_when_it_resumes` |
 | `history/erased_user_returns_after_restore.py` | WRONG-82 | Withdrawn: a new, lost or restored etcd is handled without a command |
 | `history/restore_closes_singing_room.py` | WRONG-82 | Withdrawn: a new, lost or restored etcd is handled without a command |
 | `history/restored_idle_room_blocks_erasures.py` | WRONG-82 | Withdrawn: a new, lost or restored etcd is handled without a command |
@@ -392,11 +392,11 @@ A program checked that each named test exists.
 | `api/share_page_plays_erased_voice.py` | WRONG-96 | Covered by `share_test.js::checkErasedSinger` |
 | `history/removal_undone_after_read.py` | WRONG-97 | Covered by `Removal.ChangeOnOneReplicaStaysOnceAReadHasShownIt` |
 | `client/mkvmerge_copy_of_adts_early.py` | WRONG-98 | Ported to `test_mkvmerge_copies.py::test_copy_is_mixed_at_its_song_position` |
-| `history/erased_user_returns_with_detached_events.py` | WRONG-99 | Covered by `EventFeedTest.CopiedErasureAppliesToDetachedEventsAndToAPendingReply` |
+| `history/erased_user_returns_with_detached_events.py` | WRONG-99 | Covered by `StoredEventsTest.ErasureRemovesOnlyThatUserIdFromEtcdAndFromEveryFeed`, `StoredEventsTest.RandomFaultsLoseNoEventAndRestoreNoErasedUser` |
 | `history/rewound_room_refuses_spooled_frames.py` | WRONG-101 | Covered by `WallClockTest.OneMixersWrongClockDoesNotMoveARecoveredRoom` |
 | `history/wrong_mixer_clock_moves_recovered_room.py` | WRONG-101 | Covered by `WallClockTest.OneMixersWrongClockDoesNotMoveARecoveredRoom` |
 | `history/wrong_id_damages_intact_disk.py` | WRONG-102 | Withdrawn: a restart beside a dead store needs no operator (S14) |
-| `operator/peer_backup_undetected.py` | WRONG-102 | Covered by `Trust.StoreOnTheBackupOfARebuiltPeerIsDamaged` |
+| `operator/peer_backup_undetected.py` | WRONG-102 | Ported to `test_outdated_stores.py::test_restored_backup_hides_no_write` |
 | `client/expired_ticket_never_ends_session.py` | WRONG-103 | Covered by `CoordinatorPoolTest.OneCoordinatorAloneDoesNotRejectATicket` |
 | `client/join_refused_by_one_coordinator_clock.py` | WRONG-103 | Covered by `CoordinatorPoolTest.OneCoordinatorAloneDoesNotRejectATicket` |
 | `api/open_take_frames_not_found.py` | WRONG-104 | Covered by `TakeApiTest.OneSingersFramesTellAnOpenTakeFromAnUnknownOne` |

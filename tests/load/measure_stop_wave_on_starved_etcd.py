@@ -45,6 +45,7 @@ class Room:
         user = {"user_id": f"user-{self.index}"}
         self.ticket = (await api.call_api(f"/v1/rooms/{room_id}/tickets", user))["ticket"]
         join = make_join_request()
+        self.instance_id = join["instance_id"]
         self.grant = await api.call_api("/v1/member/join", join, token=self.ticket)
         self.take_number = (await api.call_api(self.commands_path, make_command("play")))[
             "sequence"
@@ -58,7 +59,8 @@ class Room:
         if response.get("refused_ranges"):
             raise RuntimeError(f"frames were refused: {response}")
         leave = make_command("leave", flag=True)
-        await self.api.call_api("/v1/member/commands", leave, token=self.ticket)
+        await self.api.call_api("/v1/member/commands", leave, token=self.ticket,
+                                headers={"Instance-Id": self.instance_id})
 
     async def stop_and_close(self):
         await asyncio.sleep(self.index / 2000)

@@ -14,7 +14,7 @@ from pathlib import Path
 from support.cluster import Cluster
 from support.sandbox import Sandbox
 
-NODE_PREFIX = b"/cuckoo/v1/nodes/"
+NODE_PREFIX = b"/cuckoo/v2/nodes/"
 CONNECTION_REFUSED = -1
 
 

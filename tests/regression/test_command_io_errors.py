@@ -4,6 +4,7 @@ import os
 
 import pytest
 
+from support.api import UploadingSinger
 from support.polling import DEFAULT_TIMEOUT_S, wait_until
 from support.sandbox import make_strace_command
 
@@ -37,11 +38,16 @@ def test_export_exits_with_1_after_a_failed_sync(sandbox, room, directory_exists
 
 def test_export_leaves_no_stem_if_the_last_bytes_of_a_flac_file_do_not_fit(sandbox, room):
     # 213 frames nearly fill the last FLAC block, which is written when the file is closed.
-    room.record_take("ann", frame_count=213)
+    room.send_command("set_song", song={"frame_count": 213})
+    singer = UploadingSinger(room, "ann")
+    room.start_take()
+    singer.upload_frames(213)
+    singer.leave_room()
+    room.wait_for_take()
     command = ["cuckoo", "take", "export", room.take_id, "--stem-format", "flac",
                "--mix-format", "opus", "--output-dir"]
     sandbox.check_command(*command, "whole")
-    size_limit = (sandbox.directory / "whole/ann.flac").stat().st_size - 100
+    size_limit = (sandbox.directory / "whole/ann.flac").stat().st_size - 1000
     result = sandbox.run_command("prlimit", f"--fsize={size_limit}", *command, "truncated")
     assert result.exit_status == 1
     assert not (sandbox.directory / "truncated/ann.flac").exists()

@@ -33,14 +33,14 @@ PRELUDE = f"""
 export ETCDCTL_ENDPOINTS={",".join(ETCD_URLS)}
 token=lost-1
 runuser() {{ shift 7; "$@"; }}
-systemctl() (
-  [ $1 = start ] || exit 0
+systemctl() {{
+  [ $1 = start ] || return 0
   [[ {translate_assertions(UNIT_TEXT)} ]] || exit
   set -a; . /etc/cuckoo/etcd.env
   rm -f /var/lib/cuckoo-etcd/new-cluster
   exec etcd --data-dir /var/lib/cuckoo-etcd --name $NAME \\
     --initial-advertise-peer-urls $PEER_URL --initial-cluster $MEMBERS
-)
+}}
 """
 
 
@@ -69,7 +69,7 @@ class Machine:
         return text.replace("/etc/cuckoo", str(self.config_directory))
 
     def start_shell(self, commands):
-        """The shell lasts for as long as the etcd that it starts."""
+        """`systemctl start` replaces the shell by etcd."""
         self.shell = self.sandbox.start_process(
             self.name, ["bash", "-c", self._replace_paths(PRELUDE + commands)], {"GOMAXPROCS": "2"})
 

@@ -10,9 +10,9 @@ SONG_FRAME_COUNT = 15 * FRAME_RATE
 
 
 @pytest.fixture(autouse=True)
-def start_song(device, room):
+def app(device, room):
     room.send_command("set_song", song={"id": "song", "frame_count": SONG_FRAME_COUNT})
-    device.start_singing(room)
+    return device.start_singing(room)
 
 
 def get_saved_end(take):
@@ -28,9 +28,12 @@ def pause_nodes_over_song_end(cluster, role):
         cluster.resume_node(node_id)
 
 
-def test_nothing_past_the_end_is_saved_after_a_seek_to_the_last_frames(room):
-    room.send_command("seek", frame_index=SONG_FRAME_COUNT - 5)
-    assert get_saved_end(room.wait_for_take(is_complete=True)) <= SONG_FRAME_COUNT
+def test_nothing_past_the_end_is_saved_after_a_seek_to_the_last_frames(room, app):
+    for _ in range(8):  # The delay of the stop differs between takes.
+        room.send_command("seek", frame_index=SONG_FRAME_COUNT - 5)
+        assert get_saved_end(room.wait_for_take(is_complete=True)) <= SONG_FRAME_COUNT
+        room.start_take()
+        app.wait_for_frames("saved", FRAME_RATE // 2)
 
 
 def test_nothing_past_the_end_is_saved_while_etcd_delays_the_stop(cluster, room):

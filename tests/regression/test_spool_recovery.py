@@ -91,7 +91,7 @@ def test_kill_without_any_usable_filesystem_counts_the_lost_frames(device, room,
 
 def test_spool_on_a_full_disk_is_uploaded(device, room):
     frame_count = device.fill_spool(room)
-    with fill_filesystem(device.disk):
+    with fill_filesystem(device.disk, exhausts_inodes=True):
         check_upload_completes_take(device, room, frame_count)
 
 

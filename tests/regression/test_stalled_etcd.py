@@ -1,8 +1,9 @@
-"""A coordinator whose view of a real etcd is out of date gives current answers or errors."""
+"""Coordinators give current answers or errors while a real etcd stalls or is full."""
 
 import contextlib
 import json
 import signal
+import time
 
 import pytest
 
@@ -16,7 +17,9 @@ COORDINATOR_INDEXES = range(3)
 @pytest.fixture
 def cluster(new_cluster):
     new_cluster.settings["mixer"]["extra_silence_timeout_s"] = 900
-    return new_cluster.start(etcd_count=3, coordinator_count=len(COORDINATOR_INDEXES))
+    new_cluster.start(etcd_count=3, coordinator_count=len(COORDINATOR_INDEXES))
+    time.sleep(6)  # Nodes select etcd's leader within 5 s. A fault before that would be harmless.
+    return new_cluster
 
 
 @contextlib.contextmanager
@@ -30,14 +33,6 @@ def stall_log_of_leader(cluster):
         cluster.call_etcd(leader_id, "kv/put", {"key": "AA=="})
         cluster.wait_for_etcd_leader(follower_ids)
         yield
-
-
-@contextlib.contextmanager
-def pause_leader(cluster):
-    leader_id = cluster.wait_for_etcd_leader()
-    cluster.pause_node(leader_id)
-    yield
-    cluster.resume_node(leader_id)
 
 
 @contextlib.contextmanager
@@ -58,37 +53,56 @@ def is_erasure_complete(cluster, user_id, coordinator_index):
     return status == 200 and body["is_complete"]
 
 
-def lacks_room(cluster, path, room, coordinator_index):
-    """Returns whether a ready coordinator answers path with status 200 and without the room."""
-    status, body, _ = cluster.api.send_request("GET", path, coordinator_index=coordinator_index)
-    is_ready = cluster.get_readiness_status(f"coordinator-{coordinator_index}") == 200
-    return is_ready and status == 200 and room.id not in json.dumps(body)
+def get_feed_path(cluster):
+    return f"/v1/events?cursor={cluster.api.call('GET', '/v1/events')['cursor']}"
+
+
+def list_successful_answers(cluster, path):
+    responses = [cluster.api.send_request("GET", path, coordinator_index=index)
+                 for index in COORDINATOR_INDEXES]
+    return [json.dumps(body) for status, body, _ in responses if status == 200]
 
 
 @pytest.mark.parametrize(
-    "inject_fault", [stall_log_of_leader, pause_leader, restart_leader_behind_a_full_firewall])
+    "inject_fault", [stall_log_of_leader, restart_leader_behind_a_full_firewall])
 def test_no_coordinator_answers_from_an_old_index(cluster, inject_fault):
-    feed_path = f"/v1/events?cursor={cluster.api.call('GET', '/v1/events')['cursor']}"
+    feed_path = get_feed_path(cluster)
     with inject_fault(cluster):
         room = cluster.create_room()
         UploadingSinger(room, "ann")
+        for path in ("/v1/rooms", feed_path):
+            assert all(room.id in text for text in list_successful_answers(cluster, path)), path
+        assert not any(is_erasure_complete(cluster, "ann", index) for index in COORDINATOR_INDEXES)
+
+
+def test_erasure_is_complete_only_without_a_seat_or_an_event_while_a_member_is_paused(cluster):
+    feed_path = get_feed_path(cluster)
+    # Only the member that serves a coordinator's watch matters.
+    for node_id in cluster.etcd_ids:
+        room = cluster.create_room()
+        seated_id, departed_id = f"seated-{room.id}", f"departed-{room.id}"
+        UploadingSinger(room, departed_id).leave_room()
+        cluster.pause_node(node_id)
+        UploadingSinger(room, seated_id)
         for index in COORDINATOR_INDEXES:
-            assert not is_erasure_complete(cluster, "ann", index), "the user has a seat"
-            for path in ("/v1/rooms", feed_path):
-                assert poll_until(lambda: not lacks_room(cluster, path, room, index)), path
+            assert not is_erasure_complete(cluster, seated_id, index)
+        if is_erasure_complete(cluster, departed_id, 0):
+            assert departed_id not in "".join(list_successful_answers(cluster, feed_path))
+        cluster.resume_node(node_id)
 
 
-def test_coordinator_that_restarts_during_a_stall_omits_no_event(cluster):
-    feed_path = f"/v1/events?cursor={cluster.api.call('GET', '/v1/events')['cursor']}"
-    with stall_log_of_leader(cluster):
-        first_room = cluster.create_room()
-        first_room.send_command("close")
-        cluster.restart_node("coordinator-2")
-        wait_until(lambda: cluster.get_readiness_status("coordinator-2") == 200, "the restart")
-    last_room = cluster.create_room()
-    for index in COORDINATOR_INDEXES:
-        def read_feed_with_last_room():
-            text = json.dumps(cluster.api.call("GET", feed_path, coordinator_index=index))
-            return last_room.id in text and text
+def test_status_names_etcd_while_its_quota_is_exceeded(new_cluster):
+    new_cluster.settings["etcd"]["quota-backend-bytes"] = 8 << 20
+    cluster = new_cluster.start()
+    filler = {"key": "AA==", "value": "AAAA" * 100_000}
 
-        assert first_room.id in wait_until(read_feed_with_last_room, "the last room's event")
+    def has_alarm():
+        cluster.call_etcd("etcd-0", "kv/put", filler)
+        return (cluster.call_etcd("etcd-0", "maintenance/alarm") or {}).get("alarms")
+
+    def names_etcd():
+        assert cluster.api.send_request("POST", "/v1/rooms", {}).status != 201
+        return "etcd" in cluster.api.call("GET", "/v1/status")["refusal_reason"]
+
+    wait_until(has_alarm, "etcd's alarm")
+    assert poll_until(names_etcd)

@@ -98,8 +98,13 @@ class Room:
         self.take_id = f"{self.id}-{self.take_number}"
 
     def wait_for_position(self, frame_index):
-        wait_until(lambda: self.get_state().get("frame_index", 0) >= frame_index,
-                   f"song position {frame_index}")
+        """Also returns once the take has stopped."""
+
+        def has_passed():
+            state = self.get_state()
+            return state.get("take_id") != self.take_id or state["frame_index"] >= frame_index
+
+        wait_until(has_passed, f"song position {frame_index}")
 
     def wait_for_take(self, is_complete=False):
         """Returns the take once it is finished and, with is_complete, complete."""
@@ -158,8 +163,9 @@ class UploadingSinger:
 
     def __init__(self, room, user_id):
         self.room, self.ticket = room, room.create_ticket(user_id)
-        self.grant = room.api.call("POST", "/v1/member/join", make_join_request(),
-                                   token=self.ticket)
+        request = make_join_request()
+        self.instance_id = request["instance_id"]
+        self.grant = room.api.call("POST", "/v1/member/join", request, token=self.ticket)
         self.frame_count = 0
 
     def upload_frames(self, frame_count):
@@ -175,4 +181,4 @@ class UploadingSinger:
     def leave_room(self):
         """The flag says that every frame is saved, so the take does not wait for this singer."""
         self.room.api.call("POST", "/v1/member/commands", {"kind": "leave", "flag": True},
-                           token=self.ticket)
+                           headers={"Instance-Id": self.instance_id}, token=self.ticket)
