@@ -698,7 +698,7 @@ components:
     CommandKind:
       type: string
       enum: [play, pause, seek, stop, join, leave, remove, close, set_song, set_ready, set_muted,
-             set_gain, place, seal_take, finish_take, erase_user]
+             set_gain, place, seal_take, finish_take, erase_user, lift_fence]
     RoomEvent:
       type: object
       required: [sequence]

@@ -17,7 +17,7 @@ receives exactly what it would if the other were dead, and must act as it would 
 A rule at the seal only chooses which half of step 3 to break, and each half is lost data or a breach of privacy. Steps 1 and 2 cost only time, so one of them has to yield in such a partition.
 The argument holds only where the cut-off side has a mixer and two stores. It justifies a loss of availability there (MISS-70). It justifies none of the losses under "Remaining", which are defects of this design.
 
-**Fix.** The [save lease](../docs/failover.md#the-save-lease) makes one of them yield, except in the remaining cases. A room's three mixers and three stores vote: saving without etcd needs four, and ending the capture of an
+**Fix.** The save lease makes one of them yield, except in the remaining cases. A room's three mixers and three stores vote: saving without etcd needs four, and ending the capture of an
 unreachable singer needs three. Stores remember each room's highest sequence number for that. The mix thread ends the lease by itself, so the time that a node takes to notice a loss of etcd no longer matters.
 
 **Cost.** [MISS-70](bug-MISS-70-last-mixer-stops-saving.md). Two comparisons per saved frame, and a look at the room's peers every 100 ms. Three small requests per event of a take. Five per

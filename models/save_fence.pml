@@ -1,134 +1,221 @@
-// A replaced mixer that a singer still reaches, as in src/mixer/failover/save_fence.cpp.
-// scripts/check-models runs the cases below.
+// One singer's capture fence, as in src/mixer/failover/fence_keeper.cpp and
+// src/store/client/fence_gate.cpp. scripts/check-models runs the cases below.
 //
-// The voters are the room's three stores and its third mixer. Each is reachable from the replaced
-// mixer, from its successor, from both or from neither, and the replaced mixer's links then return
-// in any order. The model assumes that a lease ends before a mute's grace period does.
+// A primary mutes and unmutes the singer, and each step of a mute can fail. A second mixer has a
+// copy of the record of any age. The singer ignores mutes and sends to that mixer, which checks the
+// fence at any two stores and then writes to any store. There are no clocks. No step removes a
+// frame from a store, so an acknowledged frame is never dropped.
 //
-//   saves_no_muted_frame   The replaced mixer gets no lease after a mute that it does not know of.
-//   saves_without_etcd     Without a mute, it gets a lease from three verified stores alone.
+//   stores_no_muted_frame   No store, not even the third, gets a frame that arrived during a mute.
+//   holds_no_frame_forever  Once nothing else can happen, the mixer has decided on its frame.
 //
 // pass: -E
-// pass: -E -DPLACES_AGAIN
-// pass: -E -DRESTARTS_STORE
-// pass: -E -DRESTARTS_STORE -DHAS_NO_STANDBY
-//
-// The cases that remain (LOSS-33):
-// fail "saves_no_muted_frame": -E -DCUTS_DURING_COMMIT
-// fail "saves_no_muted_frame": -E -DSINGER_IGNORES_MUTE
-// fail "saves_no_muted_frame": -E -DHAS_PREVIOUS_RELEASE
+// pass: -E -DROLLS_BACK
+// pass: -E -DMOVES
 //
 // Planted faults:
-// fail "saves_no_muted_frame": -E -DRESTARTS_STORE -DCOUNTS_UNVERIFIED_STORE
-// fail "saves_no_muted_frame": -E -DHAS_NO_STANDBY -DMUTE_QUORUM=1
-// fail "saves_no_muted_frame": -E -DKEEPS_STANDBY
-// fail "saves_no_muted_frame": -E -DHAS_NO_FENCE
-// fail "saves_no_muted_frame": -E -DENDS_FENCE_WITHOUT_READ
-// fail "saves_no_muted_frame": -E -DSAVE_QUORUM=2
-// fail "saves_no_muted_frame": -E -DMUTE_QUORUM=1
-// fail "saves_no_muted_frame": -E -DPLACES_AGAIN -DSECOND_STANDBY_VOTES=1
-// fail "saves_without_etcd": -E -DSAVE_QUORUM=4
+// fail "stores_no_muted_frame": -E -DFENCE_QUORUM=1
+// fail "stores_no_muted_frame": -E -DCHECK_QUORUM=1
+// fail "stores_no_muted_frame": -E -DCOMMITS_BEFORE_FENCE
+// fail "stores_no_muted_frame": -E -DCHECKS_AT_THE_STORE
+// fail "stores_no_muted_frame": -E -DCHECKS_BEFORE_ARRIVAL
+// fail "stores_no_muted_frame": -E -DRELEASES_WITHOUT_FILTER
+// fail "stores_no_muted_frame": -E -DCOMMITS_AFTER_LIFT
+// fail "stores_no_muted_frame": -E -DROLLS_BACK -DCOUNTS_BEFORE_COMPARISON
+// fail "stores_no_muted_frame": -E -DROLLS_BACK -DWRITE_ROUNDS=1
+// fail "stores_no_muted_frame": -E -DMOVES -DMOVE_COPIES_NO_FENCE
+// fail "stores_no_muted_frame": -E -DMOVES -DIGNORES_EPOCH
+// fail "holds_no_frame_forever": -E -DNEVER_LIFTS
 
-#define STORES 7
-#define STANDBY 8
+#ifndef FENCE_QUORUM
+#define FENCE_QUORUM 2
+#endif
+#ifndef CHECK_QUORUM
+#define CHECK_QUORUM 2
+#endif
+#ifndef WRITE_ROUNDS
+#define WRITE_ROUNDS 2
+#endif
+#define MAX_NUMBER 2
+#define MAX(left, right) ((left) > (right) -> (left) : (right))
+#define HAS(set, index) (((set) >> (index) & 1) == 1)
 #define COUNT(set) (((set) & 1) + ((set) >> 1 & 1) + ((set) >> 2 & 1) + ((set) >> 3 & 1))
-#ifdef HAS_NO_STANDBY
-#define PLACES_AGAIN
-#define SAVE_QUORUM 2
-#endif
-// Neither counts the mixer that asks.
-#ifndef SAVE_QUORUM
-#define SAVE_QUORUM 3
-#endif
-#ifndef SECOND_STANDBY_VOTES
-#define SECOND_STANDBY_VOTES 0
-#endif
-#ifndef MUTE_QUORUM
-#define MUTE_QUORUM 2
+
+// A move replaces store 2 with store 3, and raises the epoch from 0 to 1.
+byte fence[4];
+#define HIGHEST_FENCE MAX(MAX(fence[0], fence[1]), MAX(fence[2], fence[3]))
+byte store_epochs = 8;
+byte counted_stores = 7;
+#define IS_REPLICA(index, epoch) ((index) != 3 - (epoch))
+#ifdef IGNORES_EPOCH
+#define ANSWERS(index, epoch) (IS_REPLICA(index, epoch) && HAS(counted_stores, index))
+#else
+#define ANSWERS(index, epoch) (IS_REPLICA(index, epoch) && HAS(counted_stores, index) && \
+                               HAS(store_epochs, index) == (epoch))
 #endif
 
-// Bit sets of voters.
-byte reached_voters;
-byte successor_voters;
-byte informed_voters;
-byte unverified_voters;
-bool reaches_etcd;
-bool is_mute_committed;
+// The room's record in etcd, and the mixer's copy.
+byte record_number;
+bool is_muted;
+byte known_number;
 bool knows_mute;
 
-#define VOTES (reached_voters & ~informed_voters & ~unverified_voters)
-#define READS_OWN_CLAIM (reaches_etcd && knows_mute == is_mute_committed)
-#if defined(HAS_NO_FENCE)
-#define HAS_LEASE true
-#elif defined(KEEPS_STANDBY)
-// A mixer that hears a standby asks nobody.
-#define HAS_LEASE ((reached_voters & STANDBY) != 0)
-#elif defined(HAS_PREVIOUS_RELEASE)
-// The successor informs no store.
-#define HAS_LEASE (READS_OWN_CLAIM || \
-                   ((reached_voters & ~informed_voters & STANDBY) != 0 && \
-                    COUNT(reached_voters & STORES) >= 2))
-#elif defined(HAS_NO_STANDBY)
-#define HAS_LEASE (READS_OWN_CLAIM || \
-                   COUNT(VOTES & STORES) >= SAVE_QUORUM)
-#elif defined(ENDS_FENCE_WITHOUT_READ)
-#define HAS_LEASE (reaches_etcd || COUNT(reached_voters) >= SAVE_QUORUM)
-#else
-// The reply of an informed voter can come last.
-#define HAS_LEASE (READS_OWN_CLAIM || \
-                   COUNT(VOTES) + SECOND_STANDBY_VOTES >= SAVE_QUORUM)
-#endif
+// The frame arrived during a mute that has this fence number, or 0.
+byte frame_mute_number;
 
-active proctype Room() {
-  byte voter;
-  select(reached_voters : 0 .. 15);
-  select(successor_voters : 0 .. 15);
-#ifdef PLACES_AGAIN
-  // The successor is none of the former mixers.
-  successor_voters = successor_voters & STORES;
+active proctype Primary() {
+  byte number, acknowledgements, round_count, index;
+  bit epoch;
+  do
+  :: atomic {
+       !is_muted && record_number < MAX_NUMBER ->
+       number = record_number + 1;
+#ifdef MOVES
+       select(epoch : 0 .. 1);
+#endif
+     }
+#ifdef COMMITS_BEFORE_FENCE
+     atomic { record_number = number; is_muted = true }
+#endif
+     do
+     :: atomic {
+          select(index : 0 .. 3);
+          if
+          :: ANSWERS(index, epoch) ->
+             fence[index] = MAX(fence[index], number);
+             acknowledgements = acknowledgements | 1 << index
+          :: else -> index = 0; break
+          fi;
+          index = 0
+        }
+     :: atomic {
+          COUNT(acknowledgements) >= FENCE_QUORUM && round_count < WRITE_ROUNDS ->
+          round_count++; acknowledgements = 0
+        }
+     :: break
+     od;
+     atomic {
+       if
+#ifdef COMMITS_AFTER_LIFT
+       :: round_count == WRITE_ROUNDS ->
+          record_number++;
+#else
+       :: round_count == WRITE_ROUNDS && number == record_number + 1 ->
+          record_number = number;
+#endif
+          is_muted = true
+       // The stores or etcd did not answer, or the primary died.
+       :: skip
+       fi;
+       acknowledgements = 0; round_count = 0; number = 0; epoch = 0
+     }
+  :: is_muted -> is_muted = false
+  :: break
+  od
+}
+
+active proctype Mixer() {
+  byte claim, seen_number, answers, index;
+  bit epoch;
+#ifdef MOVES
+  select(epoch : 0 .. 1);
+#endif
+#ifndef CHECKS_BEFORE_ARRIVAL
+  atomic {
+    !knows_mute -> claim = known_number;
+    frame_mute_number = (is_muted -> record_number : 0)
+  }
 #endif
   do
-  :: !is_mute_committed && COUNT(successor_voters) >= MUTE_QUORUM ->
-     is_mute_committed = true;
-#ifdef CUTS_DURING_COMMIT
-     // A voter that answered the check misses the announcement.
-     select(voter : 0 .. 3);
-     successor_voters = successor_voters & ~(1 << voter);
+  :: atomic {
+       select(index : 0 .. 3);
+       if
+       :: ANSWERS(index, epoch) ->
+          seen_number = MAX(seen_number, fence[index]);
+          answers = answers | 1 << index
+       :: else
+       fi;
+       index = 0
+     }
+  :: COUNT(answers) >= CHECK_QUORUM -> break
+#ifdef CHECKS_AT_THE_STORE
+  // Each store refuses a fenced chunk by itself, so the one without the fence accepts it.
+  :: answers != 0 && seen_number <= claim -> break
 #endif
-     informed_voters = successor_voters
-#ifdef SINGER_IGNORES_MUTE
-  // A recent packet from the singer replaces the quorum.
-  :: !is_mute_committed ->
-     is_mute_committed = true;
-     informed_voters = successor_voters
+  od;
+#ifdef CHECKS_BEFORE_ARRIVAL
+  atomic {
+    !knows_mute -> claim = known_number;
+    frame_mute_number = (is_muted -> record_number : 0)
+  }
 #endif
-#ifdef RESTARTS_STORE
-  :: select(voter : 0 .. 2);
-#ifndef COUNTS_UNVERIFIED_STORE
-     unverified_voters = unverified_voters | 1 << voter;
+  bool is_sent = true;
+  if
+  :: seen_number > claim ->
+     do
+     :: known_number >= seen_number -> break
+#ifndef NEVER_LIFTS
+     // As the primary, which it is only with the newest record.
+     :: atomic {
+          known_number == record_number && record_number < seen_number ->
+          record_number = seen_number
+        }
 #endif
-     informed_voters = informed_voters & ~(1 << voter)
-  // A request of a mixer that has had a lease since the restart.
-  :: HAS_LEASE -> unverified_voters = unverified_voters & ~reached_voters
-  :: is_mute_committed ->
-     informed_voters = informed_voters | successor_voters;
-     unverified_voters = unverified_voters & ~successor_voters
+     :: timeout ->
+        bool holds_no_frame_forever = false;
+        assert(holds_no_frame_forever)
+     od;
+#ifndef RELEASES_WITHOUT_FILTER
+     // The copy's capture windows have every mute up to its number.
+     is_sent = frame_mute_number == 0 || frame_mute_number > known_number
 #endif
-  :: !reaches_etcd -> reaches_etcd = true
-  :: reached_voters != 15 ->
-     select(voter : 0 .. 3);
-     reached_voters = reached_voters | 1 << voter
-  :: (reaches_etcd || (reached_voters & STANDBY) != 0) && is_mute_committed && !knows_mute ->
-     knows_mute = true
-  :: is_mute_committed && HAS_LEASE ->
-     bool saves_no_muted_frame = knows_mute;
-     assert(saves_no_muted_frame)
-  :: !is_mute_committed && (reached_voters & ~unverified_voters & STORES) == STORES ->
-#if defined(KEEPS_STANDBY) || defined(HAS_PREVIOUS_RELEASE)
-     skip
-#else
-     bool saves_without_etcd = HAS_LEASE;
-     assert(saves_without_etcd)
+  :: else
+  fi;
+  bool stores_no_muted_frame = !is_sent || frame_mute_number == 0;
+  assert(stores_no_muted_frame)
+}
+
+active proctype RecordSync() {
+  do
+  :: atomic {
+       known_number != record_number || knows_mute != is_muted ->
+       known_number = record_number; knows_mute = is_muted
+     }
+#ifndef NEVER_LIFTS
+  // Any primary lifts a fence that it has read, even while another one is about to commit it.
+  :: atomic { record_number < HIGHEST_FENCE -> record_number = HIGHEST_FENCE }
 #endif
   od
 }
+
+#ifdef ROLLS_BACK
+active proctype Rollback() {
+  atomic {
+    fence[0] = 0;
+#ifndef COUNTS_BEFORE_COMPARISON
+    counted_stores = 6
+#endif
+  }
+  fence[0] = MAX(fence[0], fence[1]);
+  atomic { fence[0] = MAX(fence[0], fence[2]); counted_stores = 7 }
+}
+#endif
+
+#ifdef MOVES
+active proctype Move() {
+  byte scanned_stores, index;
+  do
+  :: atomic {
+       // A scan makes the store adopt the new epoch first.
+       select(index : 0 .. 2);
+       store_epochs = store_epochs | 1 << index;
+#ifndef MOVE_COPIES_NO_FENCE
+       fence[3] = MAX(fence[3], fence[index]);
+#endif
+       scanned_stores = scanned_stores | 1 << index;
+       index = 0
+     }
+  :: atomic { COUNT(scanned_stores) >= 2 -> counted_stores = 15; break }
+  od
+}
+#endif

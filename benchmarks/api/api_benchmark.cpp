@@ -71,7 +71,7 @@ class TakeRecorder {
     for (uint32_t index = first_index; index < first_index + frame_count; ++index) {
       for (MemberId member_id = 1; member_id <= kSingerCount; ++member_id) {
         writer_->append_frame(take_id.room_id, member_id, {take_id.number, index, take_id.number},
-                              voices_[member_id - 1][index % kVoiceFrameCount], 0);
+                              voices_[member_id - 1][index % kVoiceFrameCount], 0, {});
       }
     }
     return all_saved_.get_future();

@@ -95,13 +95,13 @@ class FaultyWriter final : public store::TakeWriter {
         })) {}
 
   void append_frame(RoomId room_id, MemberId member_id, Stamp stamp, ByteSpan payload,
-                    uint64_t receipt) override {
+                    uint64_t receipt, protocol::CaptureClaim claim) override {
     static constexpr std::array<uint8_t, 3> kSilence = {0xF8, 0xFF, 0xFE};
     const bool is_hit = ++frame_count_ % 100 == 0;
     if (is_hit && bug_ == WriterBug::kAcknowledgesUnwritten)
       return saved_handler_({{{receipt, 1}}});
     if (is_hit && bug_ == WriterBug::kStoresSilence) payload = kSilence;
-    writer_->append_frame(room_id, member_id, stamp, payload, receipt);
+    writer_->append_frame(room_id, member_id, stamp, payload, receipt, claim);
   }
   void save_description(const pb::TakeDescription& description) override {
     writer_->save_description(description);
@@ -109,10 +109,11 @@ class FaultyWriter final : public store::TakeWriter {
   [[nodiscard]] bool has_unsaved_description(RoomId room_id) const override {
     return writer_->has_unsaved_description(room_id);
   }
-  std::vector<Future<Result<uint32_t>>> exchange_room_sequence(RoomId room_id, uint32_t sequence,
-                                                               Duration verification_age,
-                                                               Duration timeout) override {
-    return writer_->exchange_room_sequence(room_id, sequence, verification_age, timeout);
+  void set_capture_authority(store::CaptureAuthority& authority) override {
+    writer_->set_capture_authority(authority);
+  }
+  Future<Status> write_fence(TakeId take_id, pb::CaptureFence fence) override {
+    return writer_->write_fence(take_id, std::move(fence));
   }
   void release_room(RoomId room_id) override { writer_->release_room(room_id); }
   void append_declaration(TakeId take_id, MemberId member_id,

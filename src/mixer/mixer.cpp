@@ -22,7 +22,7 @@ constexpr Duration kTunnelLoadInterval = 200ms;
 constexpr uint64_t kMinOverloadedHeartbeats = 5;
 constexpr Duration kOverloadQuarantine = 30s;
 
-class MixerNode final : public Mixer {
+class MixerNode final : public Mixer, private store::CaptureAuthority {
  public:
   MixerNode(Environment environment, cluster::NodeDirectory& directory, MixerOptions options)
       : environment_(environment),
@@ -45,6 +45,7 @@ class MixerNode final : public Mixer {
       const RoomController* room = rooms_.find_room(room_id);
       return room != nullptr ? room->get_user_id(member_id) : "";
     });
+    take_writer_->set_capture_authority(*this);
     register_handlers();
     drain_once_replaced();
     if (options_.count_tunnel_datagrams) measure_tunnel_load();
@@ -79,6 +80,23 @@ class MixerNode final : public Mixer {
   }
 
  private:
+  bool resolve_fence(TakeId take_id, MemberId member_id, uint32_t number) override {
+    RoomController* room = rooms_.find_room(take_id.room_id);
+    return room == nullptr ||
+           room->get_fence_keeper().resolve_fence({take_id.number, member_id, number});
+  }
+
+  [[nodiscard]] std::optional<protocol::CapturePermit> find_permit(
+      TakeId take_id, MemberId member_id, uint64_t instance_id) const override {
+    RoomController* room = rooms_.find_room(take_id.room_id);
+    if (room == nullptr) return std::nullopt;
+    return room->get_fence_keeper().find_permit(take_id.number, member_id, instance_id);
+  }
+
+  void report_dropped_frames(RoomId room_id) override {
+    if (RoomController* room = rooms_.find_room(room_id)) room->discard_unsaved_frames();
+  }
+
   /// Coordinators find a room's primary by its node id, which then leads to the other process.
   Detached drain_once_replaced() {
     while (!context_.directory.is_replaced()) co_await environment_.scheduler.sleep_for(1s);
@@ -185,7 +203,6 @@ class MixerNode final : public Mixer {
       return call_room<pb::RoomClock>(request.room_id(), [](const RoomController& room) {
         pb::RoomClock clock;
         clock.set_room_time_ns(room.get_room_time().time_since_epoch().count());
-        clock.set_sequence(room.get_state().sequence());
         return make_ready_future(Result(clock));
       });
     });
@@ -235,7 +252,7 @@ class MixerNode final : public Mixer {
         save_declaration(*frame);
       } else {
         take_writer_->append_frame(frame->room_id, frame->member_id, frame->stamp,
-                                   frame->payload.get_bytes(), frame->receipt);
+                                   frame->payload.get_bytes(), frame->receipt, frame->claim);
       }
     }
   }
@@ -311,7 +328,6 @@ class MixerNode final : public Mixer {
     pb::PeerStatus status;
     status.set_seat_limit(peers_.get_seat_limit());
     status.set_load_share(peers_.compute_load_share());
-    status.set_uses_save_lease(true);
     status.set_wall_time_unix_ms(to_unix_ms(environment_.scheduler.get_wall_time()));
     status.set_is_draining(context_.is_draining);
     for (const ThreadHandle& thread : threads_) {

@@ -29,8 +29,6 @@ struct MixerContext {
   bool is_draining = false;
   std::function<void(RoomId)> erase_room;
   CommitEstimate commit_estimate;
-  /// Paces the reads that restore the self-renewal of save leases.
-  Time next_record_read_time = Time::min();
   cluster::RelayTransport relay{environment, directory};
   cluster::SharedLease closed_room_lease{environment};
   QuietRooms quiet_rooms{*this};

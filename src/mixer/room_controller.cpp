@@ -11,20 +11,12 @@
 namespace cuckoo::mixer {
 namespace {
 
-/// A rejection, and the result of an earlier attempt, do not depend on `check`.
-Result<pb::RoomEvent> apply_capture_check(Result<pb::RoomEvent> decision, const Status& check) {
-  if (!check && decision && decision->sequence() == 0) return check.error();
-  return decision;
-}
-
-bool needs_capture_check(const pb::RoomRecord& record, const pb::RoomCommandRequest& request) {
+/// A run's own leave is its statement that it has stopped capturing.
+bool is_own_leave(const pb::RoomRecord& record, const pb::RoomCommandRequest& request) {
   const pb::Command& command = request.command();
-  if (command.kind() != pb::COMMAND_LEAVE) return interrupts_capture(record, command);
-  // Only a run's own leave shows that it has stopped capturing.
-  const bool is_from_current_run =
-      command.user_id() == request.issuer().user_id() && request.instance_id() != 0 &&
-      request.instance_id() == get_current_instance_id(record, command.user_id());
-  return !is_from_current_run && may_user_be_capturing(record, command.user_id());
+  return command.kind() == pb::COMMAND_LEAVE && command.user_id() == request.issuer().user_id() &&
+         request.instance_id() != 0 &&
+         request.instance_id() == get_current_instance_id(record, command.user_id());
 }
 
 }  // namespace
@@ -40,7 +32,6 @@ RoomController::RoomController(MixerContext& context, ThreadHandle& thread,
 void RoomController::start_as_standby(const pb::SyncRoomRequest& request) {
   timeouts_.import_timers(request.timers());
   member_lease_end_ = RoomTime(Duration(request.member_lease_end_ns()));
-  unfenced_mixer_count_ = request.unfenced_mixer_count();
   room_.publish_record(log_->get_record());
   set_epoch(get_state().placement().epoch());
   run_maintenance();
@@ -52,7 +43,6 @@ Future<Result<pb::RoomState>> RoomController::start_as_primary(protocol::Epoch e
   const auto self = shared_from_this();
   // The mix thread learns of the room only after the commit, which another mixer may win.
   epoch_ = epoch;
-  verification_time_ = context_.environment.scheduler.now();
   is_first_holder_ = get_state().members().empty() && log_->get_record().open_takes().empty();
   update_reservation(get_state().placement());
   run_maintenance();
@@ -87,37 +77,32 @@ Future<Result<pb::RoomEvent>> RoomController::apply_command(pb::RoomCommandReque
     return make_ready_future<Result<pb::RoomEvent>>(status.error());
   pb::Command& command = *request.mutable_command();
   if (command.user_id().empty()) command.set_user_id(request.issuer().user_id());
-  if (needs_capture_check(log_->get_record(), request))
-    return propose_interruption(std::move(request));
-  return propose_command(std::move(request));
+  return propose_command(request);
 }
 
-Future<Result<pb::RoomEvent>> RoomController::propose_interruption(pb::RoomCommandRequest request) {
-  const std::weak_ptr<RoomController> room = weak_from_this();
-  Status capture_check = co_await check_capture_can_end(request.command().user_id());
-  if (room.expired() || is_removed_) co_return make_not_primary_error();
-  auto outcome = propose_command(std::move(request), std::move(capture_check));
-  co_return co_await outcome;
-}
-
-Future<Result<pb::RoomEvent>> RoomController::propose_command(pb::RoomCommandRequest request,
-                                                              Status capture_check) {
+Future<Result<pb::RoomEvent>> RoomController::propose_command(
+    const pb::RoomCommandRequest& request) {
   const uint64_t command_id = request.command().id();
   const bool is_from_member = request.has_issuer();
   const pb::CommandKind kind = request.command().kind();
-  auto proposal = [this, request = std::move(request),
-                   capture_check = std::move(capture_check)](const pb::RoomRecord& record) {
-    Result<pb::RoomEvent> decision =
-        apply_capture_check(decide_command(record, request), capture_check);
-    return limits_.limit_decision(context_.environment.scheduler.now(),
-                                  request.has_issuer() ? &request.issuer() : nullptr,
-                                  std::move(decision));
+  const auto decide = [request](const pb::RoomRecord& record) {
+    return decide_command(record, request);
   };
-  auto outcome = log_->propose_event(std::move(proposal), command_id, is_from_member);
+  const auto limit = [this, is_from_member,
+                      issuer = request.issuer()](Result<pb::RoomEvent> decision) {
+    return limits_.limit_decision(context_.environment.scheduler.now(),
+                                  is_from_member ? &issuer : nullptr, std::move(decision));
+  };
   const bool may_change_window =
       kind == pb::COMMAND_SET_MUTED || kind == pb::COMMAND_REMOVE || kind == pb::COMMAND_LEAVE;
-  if (may_change_window) return await_saved_windows(std::move(outcome));
-  return outcome;
+  if (may_change_window && !is_own_leave(log_->get_record(), request)) {
+    return await_saved_windows(
+        fence_keeper_->propose_event({decide, limit, command_id, is_from_member}));
+  }
+  auto outcome = log_->propose_event(
+      [decide, limit](const pb::RoomRecord& record) { return limit(decide(record)); }, command_id,
+      is_from_member);
+  return may_change_window ? await_saved_windows(std::move(outcome)) : outcome;
 }
 
 Future<Result<pb::RoomEvent>> RoomController::await_saved_windows(
@@ -160,19 +145,15 @@ Future<Result<pb::JoinGrant>> RoomController::join_member(pb::RoomJoinRequest re
     grant.set_tick(get_tick_at(get_room_time()));
     co_return grant;
   }
-  Status capture_check;
-  const std::string& user_id = request.claims().user_id();
-  if (may_user_be_capturing(log_->get_record(), user_id) &&
-      get_current_instance_id(log_->get_record(), user_id) != request.join().instance_id()) {
-    capture_check = co_await check_capture_can_end(user_id);
-    if (room.expired() || is_removed_) co_return make_not_primary_error();
-  }
-  auto proposal = [this, request,
-                   capture_check](const pb::RoomRecord& record) -> Result<pb::RoomEvent> {
-    return limits_.limit_decision(context_.environment.scheduler.now(), &request.claims(),
-                                  apply_capture_check(decide_join(record, request), capture_check));
+  FenceKeeper::Request proposal;
+  proposal.decide = [request](const pb::RoomRecord& record) {
+    return decide_join(record, request);
   };
-  const Result<pb::RoomEvent> event = co_await log_->propose_event(std::move(proposal));
+  proposal.limit = [this, claims = request.claims()](Result<pb::RoomEvent> decision) {
+    return limits_.limit_decision(context_.environment.scheduler.now(), &claims,
+                                  std::move(decision));
+  };
+  const Result<pb::RoomEvent> event = co_await fence_keeper_->propose_event(std::move(proposal));
   if (!event) co_return event.error();
   if (room.expired()) co_return make_not_primary_error();
   const pb::Member* member = protocol::find_member(get_state(), request.claims().user_id());
@@ -241,13 +222,8 @@ void RoomController::receive_sync(const pb::SyncRoomRequest& request) {
   // The request that set the room clock may have been held up for longer than this one.
   const Time clock_origin = context_.environment.scheduler.now() - Duration(request.room_time_ns());
   if (clock_origin < snapshot_.clock_origin - 1ms) room_.correct_clock(clock_origin);
-  const bool is_newer = request.record().state().sequence() > get_state().sequence();
   const auto self = shared_from_this();
   log_->adopt_record(request.record());
-  if (is_newer) unfenced_mixer_count_ = request.unfenced_mixer_count();
-  // Within one sequence the primary's count only falls, and requests can be reordered.
-  if (!is_primary() && request.record().state().sequence() == get_state().sequence())
-    unfenced_mixer_count_ = std::min(unfenced_mixer_count_, request.unfenced_mixer_count());
 }
 
 void RoomController::receive_notice(const Notice& notice) {
@@ -298,8 +274,6 @@ bool RoomController::has_recent_member_packet() const {
 
 pb::Placement RoomController::plan_claim(const pb::RoomState& state) {
   const auto& mixers = state.placement().mixers();
-  // A placement without this mixer renews its save lease without it.
-  if (is_established() && !is_listed(state.placement())) ++unfenced_mixer_count_;
   pb::Placement placement;
   placement.set_epoch(epoch_);
   *placement.add_mixers() = room_.get_thread().get_endpoint();
@@ -361,8 +335,6 @@ void RoomController::set_epoch(protocol::Epoch epoch) {
   log_info("{} takes over room {} at epoch {}", context_.directory.get_self().id(),
            format_room_id(get_state().room_id()), protocol::get_epoch_counter(epoch));
   log_->reclaim_record();
-  last_renewal_time_ = context_.environment.scheduler.now();
-  renew_save_lease();
   for (const auto& waiter : std::exchange(takeover_waiters_, {})) waiter.resolve(pb::Empty());
 }
 
@@ -398,20 +370,15 @@ void RoomController::on_record_changed(const pb::Placement& previous_placement) 
   on_replaced(placement);
   if (is_removed_) return;
   update_reservation(placement);
-  for (const pb::MixerEndpoint& endpoint : previous_placement.mixers())
-    unfenced_mixer_count_ += has_endpoint(placement, endpoint.id()) ? 0 : 1;
-  if (log_->get_record().open_takes().empty()) unfenced_mixer_count_ = 0;
   // The writer of a record passes it on, even if a successor is mixing already.
   if (protocol::get_primary_id(placement.epoch()) != get_own_id()) return;
   if (placement.SerializeAsString() != previous_placement.SerializeAsString()) placement_age_ = {};
   for (const pb::TakeDescription& take : log_->get_record().open_takes())
     context_.take_writer.save_description(take);
-  publish_sequence();
   sync_standbys();
   for (const pb::MixerEndpoint& endpoint : previous_placement.mixers()) {
     if (has_endpoint(placement, endpoint.id())) continue;
     standby_sync_->send_sync(endpoint, make_sync_request());
-    confirm_mixer_dropped(endpoint);
   }
 }
 
@@ -503,7 +470,6 @@ pb::SyncRoomRequest RoomController::make_sync_request() const {
   *request.mutable_record() = log_->get_record();
   request.set_room_time_ns(get_room_time().time_since_epoch().count());
   request.set_member_lease_end_ns(member_lease_end_.time_since_epoch().count());
-  request.set_unfenced_mixer_count(unfenced_mixer_count_);
   *request.mutable_timers() = timeouts_.export_timers();
   return request;
 }

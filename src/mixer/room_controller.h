@@ -5,8 +5,8 @@
 #include "mixer/commands/request_limits.h"
 #include "mixer/commands/room_log.h"
 #include "mixer/commands/room_timeouts.h"
+#include "mixer/failover/fence_keeper.h"
 #include "mixer/failover/room_health.h"
-#include "mixer/failover/sequence_poll.h"
 #include "mixer/failover/standby_sync.h"
 #include "mixer/room_handle.h"
 #include "mixer/take_links.h"
@@ -28,7 +28,6 @@ class RoomController final : public RoomLog::Owner,
   /// Holds commands until the members have arrived, or have had to leave the room's former mixers.
   void await_member_leases() {
     member_lease_end_ = get_room_time() + protocol::kMemberLeaseDuration;
-    unfenced_mixer_count_ = std::ssize(snapshot_.lost_mixer_ids);
     timeouts_.record_recovery(log_->get_record());
   }
   /// Reserves no seats, and refuses joins, until the thread has seats for a member who joins.
@@ -44,6 +43,9 @@ class RoomController final : public RoomLog::Owner,
   [[nodiscard]] Result<pb::RoomStatus> get_status() const;
   [[nodiscard]] const RoomSnapshot& get_snapshot() const { return snapshot_; }
   TakeLinks& get_take_links() { return take_links_; }
+  FenceKeeper& get_fence_keeper() { return *fence_keeper_; }
+  /// Makes the clients resend the frames that are not saved.
+  void discard_unsaved_frames() { room_.discard_unsaved_frames(); }
   /// Time since the oldest stopped, unfinished take ended; 0 if there is none.
   [[nodiscard]] Duration get_unfinished_take_age() const;
   void receive_sync(const pb::SyncRoomRequest& request);
@@ -104,10 +106,7 @@ class RoomController final : public RoomLog::Owner,
   [[nodiscard]] bool awaits_first_standby() const;
   /// True while a member may still be with the mixers from which the room was recovered.
   [[nodiscard]] bool awaits_members() const;
-  /// `capture_check` is the result of check_capture_can_end(), if the command needs that.
-  Future<Result<pb::RoomEvent>> propose_command(pb::RoomCommandRequest request,
-                                                Status capture_check = {});
-  Future<Result<pb::RoomEvent>> propose_interruption(pb::RoomCommandRequest request);
+  Future<Result<pb::RoomEvent>> propose_command(const pb::RoomCommandRequest& request);
   /// Delays `outcome` until the stores have the capture windows too, unless they are down or slow.
   Future<Result<pb::RoomEvent>> await_saved_windows(Future<Result<pb::RoomEvent>> outcome);
   void set_epoch(protocol::Epoch epoch);
@@ -161,32 +160,11 @@ class RoomController final : public RoomLog::Owner,
   /// Resolves with true if `primary` answers, directly or not, that a member is connected to it.
   Future<bool> check_primary_has_members(pb::MixerEndpoint primary);
 
-  // In save_fence.cpp.
-  [[nodiscard]] bool may_miss_takeover() const;
-  void update_save_fence();
-  std::vector<SequenceReply> send_sequence_to_stores();
-  SequenceReply read_mixer_sequence(const pb::MixerEndpoint& endpoint);
-  /// Resolves at the first standby's answer.
-  SequenceReply read_standby_sequence();
-  /// Resolves with true once a standby answers that it holds the room and knows no later epoch.
-  Future<bool> check_standby_accepts_epoch();
-  /// Lowers `unfenced_mixer_count_` if that former mixer of the room has released it.
-  Detached confirm_mixer_dropped(const pb::MixerEndpoint& endpoint);
-  /// Sends the lowered `unfenced_mixer_count_` to the standbys, once.
-  void sync_confirmed_drop();
-  /// As count_replies(). Raises `reported_sequence_`.
-  Future<int> await_sequences(std::vector<SequenceReply> replies, int quorum_size);
-  /// Makes the stores refuse a save lease to mixers that lack an event of this one.
-  void publish_sequence();
-  Detached renew_save_lease();
-  Detached renew_save_lease_from_etcd();
-  /// Fails if a mixer that would not learn of the end of the user's capture could go on saving it.
-  Future<Status> check_capture_can_end(std::string user_id);
-
   MixerContext& context_;
   RoomSnapshot snapshot_;
   RoomHandle room_;
   const std::shared_ptr<RoomLog> log_;
+  const std::shared_ptr<FenceKeeper> fence_keeper_ = std::make_shared<FenceKeeper>(context_, *log_);
   const std::shared_ptr<StandbySync> standby_sync_;
   const std::shared_ptr<WindowSaver> window_saver_ = std::make_shared<WindowSaver>(context_);
   RoomTimeouts timeouts_{context_.options.silence_timeouts};
@@ -234,24 +212,6 @@ class RoomController final : public RoomLog::Owner,
   Duration remaining_fence_time_{};
   Time next_primary_check_time_ = Time::min();
   Time next_clock_refresh_time_ = Time::min();
-
-  /// The highest that a store or another mixer has reported.
-  uint32_t reported_sequence_ = 0;
-  /// The last one of this mixer that two stores have confirmed.
-  uint32_t published_sequence_ = 0;
-  Time sequence_resend_time_ = Time::min();
-  /// As in pb::SyncRoomRequest.
-  int unfenced_mixer_count_ = 0;
-  /// The sequence at which that count was lowered, until the standbys are sent it.
-  std::optional<uint32_t> confirmed_drop_sequence_;
-  Time last_renewal_time_ = context_.environment.scheduler.now();
-  /// When this mixer last knew that it had missed no event. A takeover does not show that.
-  Time verification_time_ = Time::min();
-  /// The last epoch in which, beside a peer without save leases, no standby confirmed a renewal.
-  protocol::Epoch unconfirmed_epoch_ = 0;
-  /// Until then, only etcd renews the save lease.
-  Time reconnection_end_time_ = Time::min();
-  bool is_reading_record_for_lease_ = false;
 };
 
 }  // namespace cuckoo::mixer

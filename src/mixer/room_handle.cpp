@@ -32,10 +32,7 @@ RoomHandle::RoomHandle(const MixerContext& context, ThreadHandle& thread,
               context.options.deadline,
               static_cast<song_clock::Preset>(state.settings().preset())))) {
   handshakes_.fill({context.environment.random()});
-  thread_.post_task([room = room_](MixThread& thread, Time now) {
-    room->get_save_lease().start_self_renewal(now);
-    thread.add_room(*room);
-  });
+  thread_.post_task([room = room_](MixThread& thread, Time) { thread.add_room(*room); });
 }
 
 void RoomHandle::publish_record(const pb::RoomRecord& record) {
@@ -96,20 +93,8 @@ void RoomHandle::set_fenced(bool is_fenced) {
   });
 }
 
-void RoomHandle::renew_save_lease(Time check_time) {
-  thread_.post_task(
-      [room = room_, check_time](MixThread&, Time) { room->get_save_lease().renew(check_time); });
-}
-
-void RoomHandle::start_self_renewal(Time check_time) {
-  thread_.post_task([room = room_, check_time](MixThread&, Time) {
-    room->get_save_lease().start_self_renewal(check_time);
-  });
-}
-
-void RoomHandle::stop_self_renewal() {
-  thread_.post_task(
-      [room = room_](MixThread&, Time) { room->get_save_lease().stop_self_renewal(); });
+void RoomHandle::discard_unsaved_frames() {
+  thread_.post_task([room = room_](MixThread&, Time) { room->discard_unsaved_frames(); });
 }
 
 void RoomHandle::correct_clock(Time clock_origin) {

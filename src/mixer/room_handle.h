@@ -16,10 +16,7 @@ class RoomHandle {
   void raise_epoch(protocol::Epoch epoch);
   void record_waiting_command(Time timeout_time);
   void set_fenced(bool is_fenced);
-  /// These three call the room's SaveLease.
-  void renew_save_lease(Time check_time);
-  void start_self_renewal(Time check_time);
-  void stop_self_renewal();
+  void discard_unsaved_frames();
   void correct_clock(Time clock_origin);
   void refresh_clock(Time clock_origin);
   Future<RoomSnapshot> take_snapshot(protocol::Health health_as_primary,

@@ -9,7 +9,9 @@ namespace cuckoo::protocol {
 
 CapturePermit::CapturePermit(const pb::TakeDescription& take, const pb::Participant& participant,
                              uint64_t instance_id)
-    : take_number_(take.number()) {
+    : take_number_(take.number()),
+      fence_number_(participant.fence_number()),
+      instance_id_(instance_id) {
   for (const pb::Segment& segment : take.segments()) {
     if (segment.take_number() != take_number_) continue;
     const int64_t tick_offset = int64_t{segment.start_tick()} - segment.start_frame_index();

@@ -8,6 +8,15 @@
 
 namespace cuckoo::protocol {
 
+/// Under which version of the capture windows, and for which run, a mixer has admitted a frame.
+struct CaptureClaim {
+  uint64_t instance_id = 0;
+  /// That of the participant.
+  uint32_t fence_number = 0;
+
+  bool operator==(const CaptureClaim&) const = default;
+};
+
 /// The frames that one run of a singer's app may add to one take, by a mixer or by an upload.
 class CapturePermit {
  public:
@@ -15,6 +24,7 @@ class CapturePermit {
                 uint64_t instance_id);
 
   [[nodiscard]] uint32_t get_take_number() const { return take_number_; }
+  [[nodiscard]] CaptureClaim get_claim() const { return {instance_id_, fence_number_}; }
 
   /// Returns the tick at which `stamp` is captured, if the take has that position. A client that
   /// missed a segment's end counts on, so the tick can lie in a later segment.
@@ -42,6 +52,8 @@ class CapturePermit {
   [[nodiscard]] const Window* find_window(int64_t tick, int64_t grace_ticks) const;
 
   uint32_t take_number_;
+  uint32_t fence_number_;
+  uint64_t instance_id_;
   std::vector<Segment> segments_;
   std::vector<Window> windows_;
 };

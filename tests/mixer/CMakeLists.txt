@@ -1,2 +1,3 @@
 cuckoo_add_module(mixer_fixture
-  DEPENDS cuckoo_mixer cuckoo_session cuckoo_simulator cuckoo_allocation_counter)
+  DEPENDS cuckoo_mixer cuckoo_session cuckoo_simulator cuckoo_allocation_counter
+  TEST_DEPENDS cuckoo_store_cluster)

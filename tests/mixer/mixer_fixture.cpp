@@ -2,13 +2,14 @@
 
 #include "cluster/keys.h"
 #include "cluster/relay.h"
+#include "protocol/capture.h"
 #include "protocol/room_state.h"
 #include "tests/allocation_counter/allocation_counter.h"
 
 namespace cuckoo::test {
 namespace {
 
-/// Saves each frame after 200 ms, unless its mixer dies first.
+/// Saves each frame after 200 ms, unless its mixer dies first. Keeps no fences.
 class FakeTakeWriter final : public store::TakeWriter {
  public:
   FakeTakeWriter(MixerCluster& cluster, const MixerHost& host, Scheduler& scheduler,
@@ -19,7 +20,7 @@ class FakeTakeWriter final : public store::TakeWriter {
         saved_handler_(std::move(saved_handler)) {}
 
   void append_frame(RoomId /*room_id*/, MemberId member_id, Stamp stamp, ByteSpan /*payload*/,
-                    uint64_t receipt) override {
+                    uint64_t receipt, protocol::CaptureClaim /*claim*/) override {
     scheduler_.schedule_after(200ms, [=, this] {
       cluster_.saved_stamps[member_id].insert(stamp);
       saved_handler_({{{receipt, 1}}});
@@ -32,14 +33,11 @@ class FakeTakeWriter final : public store::TakeWriter {
   }
   void save_description(const pb::TakeDescription& /*description*/) override {}
   [[nodiscard]] bool has_unsaved_description(RoomId /*room_id*/) const override { return false; }
-  std::vector<Future<Result<uint32_t>>> exchange_room_sequence(RoomId room_id, uint32_t sequence,
-                                                               Duration verification_age,
-                                                               Duration timeout) override {
-    std::vector<Future<Result<uint32_t>>> replies;
-    replies.reserve(cluster_.stores.size());
-    for (FakeStore& store : cluster_.stores)
-      replies.push_back(call_store(store, room_id, sequence, verification_age, timeout));
-    return replies;
+  void set_capture_authority(store::CaptureAuthority& /*authority*/) override {}
+  Future<Status> write_fence(TakeId /*take_id*/, pb::CaptureFence /*fence*/) override {
+    co_await scheduler_.sleep_for(300us);
+    if (host_.reaches_stores) co_return Status();
+    co_return Error{ErrorCode::kUnavailable, "the stores are unreachable"};
   }
   void release_room(RoomId /*room_id*/) override {}
   Future<Status> seal_take(pb::TakeDescription description) override {
@@ -51,19 +49,6 @@ class FakeTakeWriter final : public store::TakeWriter {
   void collect_metrics(Metrics& /*metrics*/) const override {}
 
  private:
-  Future<Result<uint32_t>> call_store(FakeStore& store, RoomId room_id, uint32_t sequence,
-                                      Duration verification_age, Duration timeout) {
-    const bool is_reachable =
-        host_.reaches_stores && !store.unreachable_hosts.contains(host_.node.process.get_host());
-    co_await scheduler_.sleep_for(is_reachable ? Duration(300us) : timeout);
-    if (!is_reachable) co_return Error{ErrorCode::kUnknownOutcome, "timed out"};
-    if (store.restart_time && verification_age > scheduler_.now() - *store.restart_time)
-      co_return Error{ErrorCode::kUnavailable, "the store may have forgotten a higher sequence"};
-    store.restart_time.reset();
-    if (store.ignored_hosts.contains(host_.node.process.get_host())) co_return sequence;
-    co_return store.room_sequences[room_id] = std::max(store.room_sequences[room_id], sequence);
-  }
-
   MixerCluster& cluster_;
   const MixerHost& host_;
   Scheduler& scheduler_;
@@ -96,8 +81,11 @@ MixerHost::MixerHost(MixerCluster& cluster, const std::string& node_id, uint32_t
   options.create_engine = [](size_t capacity) {
     return engine::create_mix_engine(engine::kDefaultEngineKind, capacity);
   };
-  options.create_take_writer = [this, &cluster](Environment environment,
-                                                store::TakeWriter::SavedHandler handler) {
+  options.create_take_writer =
+      [this, &cluster](
+          Environment environment,
+          store::TakeWriter::SavedHandler handler) -> std::unique_ptr<store::TakeWriter> {
+    if (cluster.has_stores()) return store::create_take_writer(environment, std::move(handler));
     return std::make_unique<FakeTakeWriter>(cluster, *this, environment.scheduler,
                                             std::move(handler));
   };
@@ -125,8 +113,8 @@ void MixerHost::poll_loop() {
   node.process.schedule_at(next_poll, [this] { poll_loop(); });
 }
 
-TestSinger::TestSinger(MixerCluster& cluster, pb::TicketClaims claims)
-    : node(cluster.simulation, claims.user_id()),
+TestSinger::TestSinger(MixerCluster& cluster, pb::TicketClaims claims, std::string host)
+    : node(cluster.simulation, std::move(host)),
       control_channel_(cluster, node, std::move(claims)),
       socket_(cluster.simulation.network, node.process) {
   session = session::create_session(node.process, node.random, *this, control_channel_, *spool_,
@@ -135,6 +123,13 @@ TestSinger::TestSinger(MixerCluster& cluster, pb::TicketClaims claims)
     delay_datagram(datagram,
                    [this, source](ByteSpan bytes) { session->receive_datagram(source, bytes); });
   });
+}
+
+std::set<Stamp> TestSinger::list_acknowledged_stamps() const {
+  std::set<Stamp> stamps;
+  std::ranges::set_difference(saved_stamps, control_channel_.uploaded_stamps,
+                              std::inserter(stamps, stamps.end()));
+  return stamps;
 }
 
 void TestSinger::send_on_path(const Path& path, ByteSpan datagram) {
@@ -161,9 +156,14 @@ Future<Result<pb::JoinGrant>> DirectControlChannel::join_room(pb::JoinRequest jo
   co_return grant;
 }
 
-Future<Result<pb::UploadResponse>> DirectControlChannel::send_upload(
-    std::string /*upload_token*/, pb::UploadRequest /*request*/) {
+Future<Result<pb::UploadResponse>> DirectControlChannel::send_upload(std::string /*upload_token*/,
+                                                                     pb::UploadRequest request) {
   if (member_id_ == 0) co_return Error{ErrorCode::kPermissionDenied, "the run has no seat"};
+  for (const pb::UploadRequest::Run& run : request.runs()) {
+    for (int index = 0; index < run.payloads_size(); ++index)
+      uploaded_stamps.insert(
+          {run.segment(), run.first_frame_index() + index, request.take_number()});
+  }
   co_return pb::UploadResponse();
 }
 
@@ -201,12 +201,17 @@ Detached TestSinger::capture_frames() {
     std::generate(payload.begin() + 1, payload.end(), std::ref(node.random));
     const cuckoo::session::CapturedFrame frame{
         tick, protocol::make_timeline(session->get_room_state()).get_stamp(tick), payload};
-    if (session->submit_frame(frame) && frame.stamp.is_recorded())
-      recorded_stamps.insert(frame.stamp);
+    if (!session->submit_frame(frame) || !frame.stamp.is_recorded()) continue;
+    recorded_stamps.insert(frame.stamp);
+    recorded_hashes[protocol::hash_frame(frame.stamp.segment, frame.stamp.frame_index, payload)] =
+        frame.stamp;
   }
 }
 
-MixerCluster::MixerCluster(size_t mixer_count) {
+MixerCluster::MixerCluster(size_t mixer_count, simulator::Simulation* store_simulation)
+    : own_simulation_(store_simulation == nullptr ? std::make_unique<simulator::Simulation>()
+                                                  : nullptr),
+      simulation(store_simulation == nullptr ? *own_simulation_ : *store_simulation) {
   backend_directory_.emplace(backend_.get_environment(),
                              make_node_record("backend", pb::NODE_ROLE_COORDINATOR));
   cluster::serve_relay_requests(backend_.get_environment(), *backend_directory_);
@@ -229,12 +234,13 @@ Future<Result<pb::RoomState>> MixerCluster::offer_room(RoomId room_id, uint32_t 
                                                 request, 1s);
 }
 
-TestSinger& MixerCluster::add_singer(RoomId room_id, const std::string& user_id) {
+TestSinger& MixerCluster::add_singer(RoomId room_id, const std::string& user_id,
+                                     const std::string& host) {
   pb::TicketClaims claims;
   claims.set_room_id(room_id);
   claims.set_user_id(user_id);
   claims.set_role(pb::ROLE_SINGER);
-  TestSinger& singer = singers_.emplace_back(*this, claims);
+  TestSinger& singer = singers_.emplace_back(*this, claims, host.empty() ? user_id : host);
   run_for(500ms);
   return singer;
 }

@@ -15,16 +15,6 @@ namespace cuckoo::test {
 
 class MixerCluster;
 
-/// Answers only TakeWriter::exchange_room_sequence().
-struct FakeStore {
-  std::map<RoomId, uint32_t> room_sequences;
-  std::set<std::string> unreachable_hosts;
-  /// Their sequences are not recorded, as mixers of f00763d send none.
-  std::set<std::string> ignored_hosts;
-  /// Set until a request from a mixer that has verified its sequence since.
-  std::optional<Time> restart_time;
-};
-
 struct MixerHost final : DatagramSender {
   MixerHost(MixerCluster& cluster, const std::string& node_id, uint32_t seat_limit_factor = 1,
             const std::string& rack = "");
@@ -54,6 +44,8 @@ class DirectControlChannel final : public session::ControlChannel {
   Future<Result<pb::UploadResponse>> send_upload(std::string upload_token,
                                                  pb::UploadRequest request) override;
 
+  std::set<Stamp> uploaded_stamps;
+
  private:
   MixerCluster& cluster_;
   simulator::Node& node_;
@@ -65,7 +57,10 @@ class DirectControlChannel final : public session::ControlChannel {
 /// A singer who submits one frame per tick.
 class TestSinger final : public session::SessionObserver, private PathSender {
  public:
-  TestSinger(MixerCluster& cluster, pb::TicketClaims claims);
+  TestSinger(MixerCluster& cluster, pb::TicketClaims claims, std::string host);
+
+  /// Those of `saved_stamps` that a mixer has acknowledged.
+  [[nodiscard]] std::set<Stamp> list_acknowledged_stamps() const;
 
   simulator::Node node;
   std::shared_ptr<session::Session> session;
@@ -75,6 +70,8 @@ class TestSinger final : public session::SessionObserver, private PathSender {
   std::map<Tick, Stamp> heard_stamps;
   std::set<Stamp> recorded_stamps;
   std::set<Stamp> saved_stamps;
+  /// By the protocol::hash_frame() of each recorded frame.
+  std::map<uint64_t, Stamp> recorded_hashes;
   std::optional<Status> end_status;
   /// Added to each datagram, in both directions.
   Duration link_delay{};
@@ -97,18 +94,23 @@ class TestSinger final : public session::SessionObserver, private PathSender {
 };
 
 class MixerCluster {
+  /// Outlives all other members.
+  std::unique_ptr<simulator::Simulation> own_simulation_;
+
  public:
   static constexpr uint32_t kThreadSeatLimit = 36;
 
-  explicit MixerCluster(size_t mixer_count = 4);
+  /// With `store_simulation`, the mixers run in it and write to its stores.
+  explicit MixerCluster(size_t mixer_count = 4, simulator::Simulation* store_simulation = nullptr);
   ~MixerCluster() { simulation.world.kill_all(); }
 
+  [[nodiscard]] bool has_stores() const { return own_simulation_ == nullptr; }
   simulator::Node& get_backend() { return backend_; }
   void run_for(Duration duration) { simulation.world.run_for(duration); }
   Future<Result<pb::RoomState>> offer_room(RoomId room_id, uint32_t seat_count, size_t mixer_index);
   Result<pb::RoomState> create_room(RoomId room_id, uint32_t seat_count, size_t mixer_index = 0);
-  /// Starts a singer and lets it join.
-  TestSinger& add_singer(RoomId room_id, const std::string& user_id);
+  /// Starts a singer and lets it join. Its host is named like the user, unless `host` is given.
+  TestSinger& add_singer(RoomId room_id, const std::string& user_id, const std::string& host = "");
   /// Sends the command as the app's backend, retrying until it is applied or rejected.
   Future<Result<pb::RoomEvent>> send_command(RoomId room_id, pb::Command command);
   Result<pb::RoomEvent> apply_command(RoomId room_id, const pb::Command& command);
@@ -133,10 +135,10 @@ class MixerCluster {
     }
   }
 
-  simulator::Simulation simulation;
+  simulator::Simulation& simulation;
+  /// These two are filled only without stores.
   std::map<MemberId, std::set<Stamp>> saved_stamps;
   std::vector<pb::TakeDescription> sealed_takes;
-  std::array<FakeStore, 3> stores;
   size_t mix_thread_allocation_count = 0;
   std::deque<MixerHost> mixers;
 

@@ -106,7 +106,7 @@ void StoreCluster::append_frame(const FrameId& frame, size_t writer_index) {
   get_writer(writer_index)
       .append_frame(frame.take_id.room_id, frame.member_id,
                     {frame.segment, frame.frame_index, frame.take_id.number},
-                    as_byte_span(make_payload(frame)), appends_.size() - 1);
+                    as_byte_span(make_payload(frame)), appends_.size() - 1, {});
 }
 
 void StoreCluster::append_range(TakeId take_id, uint32_t first_index, uint32_t end_index,

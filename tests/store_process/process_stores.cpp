@@ -107,7 +107,7 @@ std::vector<Duration> ProcessStores::record_takes(size_t take_count, uint32_t ti
     for (const RoomId room_id : room_ids) {
       for (MemberId member_id = 1; member_id <= kSingerCount; ++member_id) {
         writer_->append_frame(room_id, member_id, {1, tick, 1}, make_frame_payload(member_id, tick),
-                              uint64_t{member_id} << 32 | (tick_times_.size() - 1));
+                              uint64_t{member_id} << 32 | (tick_times_.size() - 1), {});
       }
     }
   }

@@ -61,6 +61,7 @@ Status check_command_kind(pb::CommandKind kind) {
     case pb::COMMAND_SEAL_TAKE:
     case pb::COMMAND_FINISH_TAKE:
     case pb::COMMAND_ERASE_USER:
+    case pb::COMMAND_LIFT_FENCE:
       return Error{ErrorCode::kInvalidArgument,
                    fmt::format("body.kind {} is issued only by mixers", api::format_enum(kind))};
     default:

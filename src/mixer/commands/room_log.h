@@ -104,6 +104,7 @@ class RoomLog : public std::enable_shared_from_this<RoomLog> {
   [[nodiscard]] const pb::RoomRecord& get_record() const { return record_; }
   /// True if a placement of `record` that this mixer has not heard of leaves it out.
   [[nodiscard]] bool was_dropped(const pb::RoomRecord& record) const;
+  [[nodiscard]] bool is_primary() const { return owner_ != nullptr && owner_->get_primary_epoch(); }
   [[nodiscard]] bool is_established() const { return is_established_; }
   [[nodiscard]] bool is_idle() const { return !is_writing_; }
 
@@ -132,7 +133,6 @@ class RoomLog : public std::enable_shared_from_this<RoomLog> {
     return resignation_.epoch == events.epoch && resignation_.sequence <= events.sequence &&
            resignation_.tick >= events.tick;
   }
-  [[nodiscard]] bool is_primary() const { return owner_ != nullptr && owner_->get_primary_epoch(); }
   [[nodiscard]] bool is_claimed() const {
     return record_.state().placement().epoch() == owner_->get_primary_epoch();
   }

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "mixer/commands/capture_fences.h"
 #include "mixer/commands/capture_windows.h"
 #include "mixer/commands/command_history.h"
 #include "mixer/commands/former_instances.h"
@@ -162,6 +163,7 @@ void append_event(pb::RoomRecord& record, const pb::RoomEvent& event) {
   auto& takes = *record.mutable_open_takes();
   if (!takes.empty() && takes.rbegin()->stop_sequence() == 0)
     update_recording_take(*takes.rbegin(), event);
+  update_fence_numbers(record, event);
   update_captures(record, event);
   const auto take = std::ranges::find(takes, command.take_number(), &pb::TakeDescription::number);
   if (take != takes.end() && kind == pb::COMMAND_SEAL_TAKE) take->set_is_sealing(true);

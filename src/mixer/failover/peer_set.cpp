@@ -142,7 +142,6 @@ Detached PeerSet::poll_peer(pb::NodeRecord node) {
   if (!status) co_return;
   peer->second.seat_limit = status->seat_limit();
   peer->second.load_share = status->load_share();
-  peer->second.lacks_save_lease = !status->uses_save_lease();
   peer->second.request_time = request_time;
   peer->second.reply_time = environment_.scheduler.now();
   peer->second.reply_wall_time = environment_.scheduler.get_wall_time();
@@ -167,11 +166,6 @@ WallTime PeerSet::estimate_wall_time(int64_t coordinator_unix_ms) const {
   const WallTime tie_breaker =
       coordinator_unix_ms != 0 ? WallTime(coordinator_unix_ms * 1ms) : own_time;
   return std::clamp(tie_breaker, times[(times.size() - 1) / 2], times[times.size() / 2]);
-}
-
-bool PeerSet::has_peer_without_save_lease() const {
-  return std::ranges::any_of(peers_,
-                             [](const auto& entry) { return entry.second.lacks_save_lease; });
 }
 
 double PeerSet::compute_load_share() const {

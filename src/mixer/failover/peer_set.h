@@ -21,7 +21,6 @@ class PeerSet {
     /// From the last answer; 0 before the first.
     uint32_t seat_limit = 0;
     double load_share = 0;
-    bool lacks_save_lease = false;
     /// `status` was written between these times.
     Time request_time;
     Time reply_time;
@@ -49,7 +48,6 @@ class PeerSet {
   [[nodiscard]] bool is_only_mixer() const { return is_only_mixer_ && peers_.empty(); }
   /// True if this mixer reaches neither etcd nor half of its peers, unlike in an outage of etcd.
   [[nodiscard]] bool is_isolated() const;
-  [[nodiscard]] bool has_peer_without_save_lease() const;
   /// The median of this mixer's and its peers' wall clocks. `coordinator_unix_ms` breaks a tie.
   [[nodiscard]] WallTime estimate_wall_time(int64_t coordinator_unix_ms) const;
   [[nodiscard]] int count_draining_peers() const;

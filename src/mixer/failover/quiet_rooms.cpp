@@ -18,8 +18,7 @@ bool QuietState::matches_snapshot(const RoomSnapshot& snapshot) const {
       snapshot.count_lost_mixers() > 0 || std::ranges::any_of(snapshot.seats, is_absent))
     return false;
   if (is_primary) {
-    return snapshot.is_save_lease_self_renewing &&
-           snapshot.sum_longest_gap_frames() <= longest_gap_frame_sum &&
+    return snapshot.sum_longest_gap_frames() <= longest_gap_frame_sum &&
            std::ranges::any_of(snapshot.seats, &RoomSnapshot::Seat::has_recent_packet);
   }
   return std::ranges::any_of(snapshot.seats, &RoomSnapshot::Seat::is_connected) &&

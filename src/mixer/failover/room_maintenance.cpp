@@ -81,7 +81,6 @@ Detached RoomController::run_maintenance() {
                                 is_primary());
     placement_age_ += kMaintenanceInterval;
     update_fence();
-    update_save_fence();
     if (!is_primary()) {
       maintain_as_standby();
     } else if (had_connected_member && !has_connected_member()) {

@@ -118,7 +118,6 @@ RoomSnapshot MixRoom::take_snapshot(Time now) const {
     if (context_.peers.is_lost(now, mixer_id)) snapshot.lost_mixer_ids.at(index) = mixer_id;
   }
   snapshot.statistics_take_number = statistics_take_number_;
-  snapshot.is_save_lease_self_renewing = save_lease_.is_self_renewing(context_.peers);
   snapshot.sequence = view_->sequence;
   snapshot.is_health_expired = is_health_expired_;
   snapshot.primary_health = ownership_.get_primary_health();

@@ -3,7 +3,6 @@
 #include "audio/song_clock/deadline_controller.h"
 #include "mixer/realtime/member_session.h"
 #include "mixer/realtime/room_ownership.h"
-#include "mixer/realtime/save_lease.h"
 #include "mixer/realtime/seat_set.h"
 
 namespace cuckoo::mixer {
@@ -30,8 +29,6 @@ class MixRoom {
   void swap_session(size_t seat_index, std::shared_ptr<MemberSession>& session);
   /// A standby must have been healthy for longer than a primary, so that rooms do not flap.
   void set_health(Time now, protocol::Health as_primary, protocol::Health as_standby);
-  /// A frame that the lease does not cover is mixed, and its saving is left to a later resend.
-  SaveLease& get_save_lease() { return save_lease_; }
   RoomOwnership& get_ownership() { return ownership_; }
   [[nodiscard]] RoomSnapshot take_snapshot(Time now) const;
 
@@ -54,6 +51,8 @@ class MixRoom {
   /// True if `datagram` is an authentic Hello of a member, within that member's rate limit.
   bool admit_hello(Time arrival_time, ByteSpan datagram);
   void confirm_saved(MemberSession& session, uint32_t serial);
+  /// Makes the clients resend the frames that are accepted but not saved.
+  void discard_unsaved_frames();
   void receive_beacon(Time arrival_time, const RoomBeacon& beacon);
   void queue_beacons(Time now, bool is_periodic);
 
@@ -148,7 +147,6 @@ class MixRoom {
   protocol::Health health_as_primary_;
   protocol::Health health_as_standby_{.is_draining = true};
   bool is_health_expired_ = false;
-  SaveLease save_lease_;
   /// Set while a standby has clients streaming to it.
   std::optional<Time> next_evaluation_time_;
 

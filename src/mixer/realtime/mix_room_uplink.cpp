@@ -130,27 +130,30 @@ void MixRoom::save_frame(Time arrival_time, MemberSession& session,
   const std::optional<Tick> capture_tick = find_allowed_tick(current_tick, session, stamp);
   if (!capture_tick) return;
   session.record_frame_to_save(arrival_time, stamp.take_number, frame.serial);
-  const Time capture_time = ownership_.to_local_time(get_tick_start(*capture_tick));
-  if (!save_lease_.check_capture_time(arrival_time, capture_time, context_.peers, *view_)) return;
   FrameToSave* slot = context_.frames_to_save.get_free_slot();
   if (slot == nullptr || !session.save_limit.try_consume(arrival_time)) {
     ++context_.counters.shed_frames;
     return;
   }
   slot->releases_earlier_frames = orphaned_frame_count_ > kMaxOrphanedFrames;
-  if (slot->releases_earlier_frames) {
-    orphaned_frame_count_ = 0;
-    for (const Seat& seat : seats_) {
-      if (seat.session) seat.session->save_window.discard_unsaved();
-    }
-  }
+  if (slot->releases_earlier_frames) discard_unsaved_frames();
   slot->room_id = room_id_;
   slot->receipt = uint64_t{session.link.get_session_id()} << 32 | frame.serial;
   slot->member_id = member.member_id;
   slot->stamp = stamp;
+  slot->claim = std::ranges::find(member.permits, stamp.take_number,
+                                  &protocol::CapturePermit::get_take_number)
+                    ->get_claim();
   slot->payload.assign(frame.payload);
   context_.frames_to_save.push();
   session.save_window.mark_accepted(frame.serial);
+}
+
+void MixRoom::discard_unsaved_frames() {
+  orphaned_frame_count_ = 0;
+  for (const Seat& seat : seats_) {
+    if (seat.session) seat.session->save_window.discard_unsaved();
+  }
 }
 
 void MixRoom::confirm_saved(MemberSession& session, uint32_t serial) {

@@ -70,7 +70,6 @@ bool PeerTable::is_overloaded(uint32_t peer_id) const {
 }
 
 void PeerTable::discount_stall(Time now, Duration stall) {
-  if (stall > kOwnershipTimeout - kHeartbeatInterval) long_stall_end_time_ = now;
   for (Peer& peer : peers_)
     peer.last_heard = std::max(peer.last_heard, std::min(now, peer.last_heard + stall));
 }

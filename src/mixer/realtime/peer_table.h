@@ -48,8 +48,6 @@ class PeerTable {
   /// As the peer's last heartbeat reports.
   [[nodiscard]] bool is_overloaded(uint32_t peer_id) const;
   void discount_stall(Time now, Duration stall);
-  /// Of the last stall during which a peer may have taken over a room.
-  [[nodiscard]] Time get_long_stall_end_time() const { return long_stall_end_time_; }
 
   /// Returns false if the peer's next heartbeat is full.
   bool queue_beacon(uint32_t peer_id, const RoomBeacon& beacon);
@@ -79,7 +77,6 @@ class PeerTable {
   std::vector<protocol::PacketCipher> ciphers_;
   uint64_t counter_;
   std::vector<Peer> peers_;
-  Time long_stall_end_time_ = Time::min();
 };
 
 }  // namespace cuckoo::mixer

@@ -96,7 +96,6 @@ struct RoomSnapshot {
   uint32_t sequence = 0;
   /// The mix thread has lowered the room's health, until the control thread sets it again.
   bool is_health_expired = false;
-  bool is_save_lease_self_renewing = true;
   /// On a standby, from the primary's last beacon. An overload does not count.
   protocol::HealthRank primary_health = protocol::HealthRank::kFull;
 };

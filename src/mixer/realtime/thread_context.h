@@ -6,6 +6,7 @@
 #include "mixer/realtime/overload_detector.h"
 #include "mixer/realtime/payload_ring.h"
 #include "mixer/realtime/peer_table.h"
+#include "protocol/capture_permit.h"
 
 namespace cuckoo::mixer {
 
@@ -16,6 +17,7 @@ struct FrameToSave {
   uint64_t receipt = 0;
   MemberId member_id = 0;
   Stamp stamp;
+  protocol::CaptureClaim claim;
   /// The writer is to drop the room's earlier unsaved frames; the clients resend them.
   bool releases_earlier_frames = false;
   Payload payload;

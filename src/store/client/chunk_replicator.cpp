@@ -23,6 +23,7 @@ constexpr Duration kNeededDuration = 5s;
 /// clears in under 30 s, at no more than seven times the live rate.
 constexpr size_t kBacklogBaseBytes = 256 << 10;
 constexpr size_t kBacklogDivisor = 200;
+constexpr Duration kMaxLiveChunkAge = 500ms;
 constexpr Duration kBacklogRefusalAge = 2s;
 /// A replica's answer is overdue this long after one and a half times its peak latency.
 constexpr Duration kAnswerMargin = 5ms;
@@ -70,11 +71,11 @@ void ChunkReplicator::update_links() {
 }
 
 void ChunkReplicator::add_chunk(pb::Chunk chunk, std::vector<ReceiptRange> receipts,
-                                std::shared_ptr<bool> saved_flag) {
+                                std::shared_ptr<bool> saved_flag, Duration age) {
   const auto pending = std::make_shared<PendingChunk>();
   pending->room_id = chunk.room_id();
   pending->name = {chunk.take_number(), {chunk.segment(), chunk.block_index(), chunk.id()}};
-  pending->creation_time = environment_.scheduler.now();
+  pending->creation_time = environment_.scheduler.now() - age;
   pending->receipts = std::move(receipts);
   pending->saved_flag = std::move(saved_flag);
   pending->blob = std::make_shared<std::string>(std::exchange(*chunk.mutable_blob(), {}));
@@ -82,7 +83,7 @@ void ChunkReplicator::add_chunk(pb::Chunk chunk, std::vector<ReceiptRange> recei
       std::make_shared<std::string>(serialize_request_start(chunk, pending->blob->size()));
   pending->byte_count = pending->request_start->size() + pending->blob->size();
   unsaved_bytes_ += pending->byte_count;
-  if (!try_start_attempt(pending, pending->creation_time))
+  if (age > kMaxLiveChunkAge || !try_start_attempt(pending, environment_.scheduler.now()))
     prepare_backlog(*pending).push_back(pending);
 }
 
@@ -172,6 +173,12 @@ void ChunkReplicator::send_batches() {
       link->accepting_until = std::min(link->accepting_until, now + kProbeTimeout);
       send_batch(link, {});
     }
+  }
+  flush_batches();
+}
+
+void ChunkReplicator::flush_batches() {
+  for (const auto& link : links_) {
     if (!link->next_batch.chunks.empty()) send_batch(link, std::exchange(link->next_batch, {}));
   }
 }
@@ -414,11 +421,11 @@ std::string ChunkReplicator::get_refusal_reason() const {
   return is_behind ? "the stores are behind with saving frames" : "";
 }
 
-void ChunkReplicator::collect_metrics(Metrics& metrics) const {
+void ChunkReplicator::collect_metrics(Metrics& metrics, size_t other_unsaved_bytes) const {
   metrics.push_back({"cuckoo_writer_saved_frames_total", "Frames synced on two replicas.",
                      static_cast<double>(saved_frame_count_)});
   metrics.push_back({"cuckoo_writer_unsaved_bytes", "Bytes of chunks that are not saved yet.",
-                     static_cast<double>(unsaved_bytes_)});
+                     static_cast<double>(unsaved_bytes_ + other_unsaved_bytes)});
   metrics.push_back({"cuckoo_writer_failed_attempts_total",
                      "Attempts in which fewer than two replicas synced a chunk.",
                      static_cast<double>(failed_attempt_count_)});

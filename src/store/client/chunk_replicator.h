@@ -25,12 +25,15 @@ class ChunkReplicator {
 
   ChunkReplicator(Environment environment, TakeWriter::SavedHandler saved_handler);
 
-  /// Sets `saved_flag`, unless it is null, once the chunk is saved.
+  /// Sets `saved_flag`, unless it is null, once the chunk is saved. A chunk of a high `age` is sent
+  /// with the backlog.
   void add_chunk(pb::Chunk chunk, std::vector<ReceiptRange> receipts,
-                 std::shared_ptr<bool> saved_flag);
+                 std::shared_ptr<bool> saved_flag, Duration age = {});
   /// Sends each store the chunks added since the last call and part of the
   /// backlog.
   void send_batches();
+  /// Sends only the chunks that were added.
+  void flush_batches();
   void drop_room(RoomId room_id);
   /// Returns the chunks that were saved since the room was last dropped or the take was forgotten.
   [[nodiscard]] BlobKeys list_saved_chunks(TakeId take_id) const;
@@ -41,12 +44,16 @@ class ChunkReplicator {
   /// `excludes_slow`.
   [[nodiscard]] std::vector<std::string> get_writable_addresses(RoomId room_id,
                                                                 bool excludes_slow) const;
+  [[nodiscard]] bool is_store_writable(StoreIndex index, RoomId room_id) const {
+    return links_[index]->is_writable(get_group_index(room_id), environment_.scheduler.now());
+  }
   /// Those that refuse chunks for lack of space. They still seal takes.
   [[nodiscard]] std::vector<std::string> get_full_addresses(RoomId room_id) const;
   /// Also has the room's replicas probed at the full rate for a while.
   [[nodiscard]] bool is_writable(RoomId room_id) const;
   [[nodiscard]] std::string get_refusal_reason() const;
-  void collect_metrics(Metrics& metrics) const;
+  /// `other_unsaved_bytes` are those of chunks that are yet to be added.
+  void collect_metrics(Metrics& metrics, size_t other_unsaved_bytes) const;
 
  private:
   static constexpr size_t kMaxWindowBytes = 16 << 20;

@@ -51,6 +51,9 @@ pb::TakeState merge_states(const pb::TakeState& left, const pb::TakeState& right
   merged.set_sealed_unix_ms(std::max(left.sealed_unix_ms(), right.sealed_unix_ms()));
   merged.set_fenced_seal_id(std::max(left.fenced_seal_id(), right.fenced_seal_id()));
   merge_proposals(left, right, merged);
+  merged.clear_capture_fences();
+  merge_capture_fences(left.capture_fences(), *merged.mutable_capture_fences());
+  merge_capture_fences(right.capture_fences(), *merged.mutable_capture_fences());
   add_missing_users(left, merged);
   add_missing_users(right, merged);
   std::ranges::sort(*merged.mutable_users(), {}, &pb::TakeState::User::member_id);
@@ -59,6 +62,20 @@ pb::TakeState merge_states(const pb::TakeState& left, const pb::TakeState& right
   merged.mutable_erased_member_ids()->Assign(erased_ids.begin(), erased_ids.end());
   for (const MemberId member_id : erased_ids) remove_member(*merged.mutable_users(), member_id);
   return merged;
+}
+
+uint32_t get_fence_number(const CaptureFences& fences, MemberId member_id) {
+  const auto fence = std::ranges::find(fences, member_id, &pb::CaptureFence::member_id);
+  return fence == fences.end() ? 0 : fence->number();
+}
+
+void merge_capture_fences(const CaptureFences& source, CaptureFences& target) {
+  for (const pb::CaptureFence& fence : source) {
+    if (fence.number() <= get_fence_number(target, fence.member_id())) continue;
+    remove_member(target, fence.member_id());
+    *target.Add() = fence;
+  }
+  std::ranges::sort(target, {}, &pb::CaptureFence::member_id);
 }
 
 bool has_user(const pb::TakeState& state, MemberId member_id) {

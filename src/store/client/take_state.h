@@ -40,6 +40,12 @@ inline VisibleVersion get_visible_version(const pb::TakeState& state) {
 /// Returns the earliest state that is at or past both. Commutative, associative and idempotent.
 pb::TakeState merge_states(const pb::TakeState& left, const pb::TakeState& right);
 
+using CaptureFences = google::protobuf::RepeatedPtrField<pb::CaptureFence>;
+/// Returns 0 if the member has no fence.
+uint32_t get_fence_number(const CaptureFences& fences, MemberId member_id);
+/// Leaves each member's highest fence in `target`, sorted by member id.
+void merge_capture_fences(const CaptureFences& source, CaptureFences& target);
+
 bool has_user(const pb::TakeState& state, MemberId member_id);
 void add_missing_users(const pb::TakeState& source, pb::TakeState& target);
 

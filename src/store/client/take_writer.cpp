@@ -9,7 +9,8 @@
 #include "store/client/blob_format.h"
 #include "store/client/chunk_replicator.h"
 #include "store/client/description_changes.h"
-#include "store/client/room_sequence.pb.h"
+#include "store/client/fence_gate.h"
+#include "store/client/fence_write.h"
 #include "store/client/store_transport.h"
 #include "store/client/take_state.h"
 
@@ -23,26 +24,23 @@ constexpr size_t kMinRoomsPerSend = 32;
 /// With more rooms than that, chunks span 400 ms, which halves what they cost besides their bytes.
 constexpr size_t kSendsPerBusyCycle = 8;
 constexpr Duration kSealCallTimeout = 8s;
+/// A declaration has no audio.
+constexpr protocol::CaptureClaim kUnfenceableClaim{.fence_number = UINT32_MAX};
 /// A member fills this many chunks at once without a charge: one live, and one of late frames.
 constexpr ptrdiff_t kRegularChunkCount = 2;
 
 /// The chunks of one block, of which the newest is being filled. They get consecutive ids, which
 /// keeps the take's chunk list short.
 struct ChunkStream {
-  struct Member {
-    MemberId id = 0;
-    ReceiptRange receipts;
-  };
-
   [[nodiscard]] bool is_empty() const { return blob == start_blob(); }
 
   uint32_t take_number = 0;
   BlobKey key;
   std::string blob;
   /// Every frame searches them, so they are stored inline.
-  boost::container::small_vector<Member, kMaxSeats> members;
-  /// The chunk's receipts that precede those in `members`.
-  std::vector<ReceiptRange> earlier_receipts;
+  boost::container::small_vector<FrameRun, kMaxSeats> members;
+  /// The chunk's runs that precede those in `members`.
+  std::vector<FrameRun> earlier_runs;
   std::vector<pb::TakeState::User> users;
   /// Becomes true, and then null, once a chunk that lists all of `users` is saved.
   std::shared_ptr<bool> are_users_saved;
@@ -69,24 +67,27 @@ class ChunkingTakeWriter final : public TakeWriter {
     send_periodically();
   }
 
+  void set_capture_authority(CaptureAuthority& authority) override {
+    gate_.set_authority(authority);
+  }
+
   void append_frame(RoomId room_id, MemberId member_id, Stamp stamp, ByteSpan payload,
-                    uint64_t receipt) override {
+                    uint64_t receipt, protocol::CaptureClaim claim) override {
     CUCKOO_CHECK(payload.size() <= kMaxPayloadBytes);
     ChunkStream* const open_stream = get_stream(room_id, member_id, stamp);
     if (open_stream == nullptr) return;
     ChunkStream& stream = *open_stream;
     append_chunk_frame(stream.blob, {member_id, stamp.frame_index, as_string_view(payload)});
-    auto member = std::ranges::find(stream.members, member_id, &ChunkStream::Member::id);
+    auto member = std::ranges::find(stream.members, member_id, &FrameRun::member_id);
     if (member == stream.members.end()) {
       member = stream.members.insert(member, {member_id});
       add_users(room_id, stream);
     }
-    ReceiptRange& range = member->receipts;
-    if (range.get_end() != receipt) {
-      if (range.count != 0) stream.earlier_receipts.push_back(range);
-      range = {receipt};
+    if (member->receipts.get_end() != receipt || member->claim != claim) {
+      if (member->receipts.count != 0) stream.earlier_runs.push_back(*member);
+      *member = {member_id, claim, {receipt}};
     }
-    ++range.count;
+    ++member->receipts.count;
     if (is_chunk_full(stream.blob)) close_chunk(room_id, stream);
   }
 
@@ -97,7 +98,9 @@ class ChunkingTakeWriter final : public TakeWriter {
     participant.set_member_id(member_id);
     participant.set_user_id(resolve_user_id(take_id.room_id, member_id));
     *participant.add_declarations() = declaration;
-    replicator_.add_chunk(encode_participant_blob(take_id, participant), {{receipt, 1}}, nullptr);
+    // It shares a request with the member's last frames.
+    gate_.add_chunk({encode_participant_blob(take_id, participant),
+                     {FrameRun{member_id, kUnfenceableClaim, {receipt, 1}}}});
     urgent_room_ids_.push_back(take_id.room_id);
   }
 
@@ -122,23 +125,8 @@ class ChunkingTakeWriter final : public TakeWriter {
            std::ranges::any_of(entry->second, is_chunk_pending);
   }
 
-  std::vector<Future<Result<uint32_t>>> exchange_room_sequence(RoomId room_id, uint32_t sequence,
-                                                               Duration verification_age,
-                                                               Duration timeout) override {
-    std::vector<Future<Result<uint32_t>>> replies;
-    const MapPointer& map = replicator_.get_map();
-    if (!map) return replies;
-    const pb::PlacementGroup& group = get_group(*map, room_id);
-    pb::RoomSequenceRequest request;
-    request.set_room_id(room_id);
-    request.set_group_epoch(group.epoch());
-    request.set_sequence(sequence);
-    request.set_verification_age_ns(verification_age.count());
-    for (const StoreIndex index : get_replicas(group)) {
-      replies.push_back(extract_sequence(environment_.transport.call<pb::RoomSequence>(
-          map->stores(index).address(), request, timeout)));
-    }
-    return replies;
+  Future<Status> write_fence(TakeId take_id, pb::CaptureFence fence) override {
+    return write_capture_fence(environment_, replicator_.get_map(), take_id, std::move(fence));
   }
 
   void release_room(RoomId room_id) override {
@@ -148,6 +136,7 @@ class ChunkingTakeWriter final : public TakeWriter {
     last_sealer_addresses_.erase(room_id);
     charged_blob_counts_.erase(charged_blob_counts_.lower_bound({room_id, 0}),
                                charged_blob_counts_.upper_bound({room_id, UINT32_MAX}));
+    gate_.drop_room(room_id);
     replicator_.drop_room(room_id);
   }
 
@@ -187,7 +176,9 @@ class ChunkingTakeWriter final : public TakeWriter {
   [[nodiscard]] std::string get_refusal_reason() const override {
     return replicator_.get_refusal_reason();
   }
-  void collect_metrics(Metrics& metrics) const override { replicator_.collect_metrics(metrics); }
+  void collect_metrics(Metrics& metrics) const override {
+    replicator_.collect_metrics(metrics, gate_.count_bytes());
+  }
 
  private:
   bool try_charge_blob(TakeId take_id, MemberId member_id) {
@@ -203,7 +194,7 @@ class ChunkingTakeWriter final : public TakeWriter {
     const TakeId take_id{room_id, stamp.take_number};
     BlobKey key{stamp.segment, stamp.frame_index / kBlockFrames};
     const auto has_own_frame = [&](const ChunkStream& stream) {
-      const auto member = std::ranges::find(stream.members, member_id, &ChunkStream::Member::id);
+      const auto member = std::ranges::find(stream.members, member_id, &FrameRun::member_id);
       return member != stream.members.end() && member->receipts.count != 0;
     };
     for (ChunkStream& stream : streams) {
@@ -218,13 +209,13 @@ class ChunkingTakeWriter final : public TakeWriter {
   }
 
   void add_users(RoomId room_id, ChunkStream& stream) const {
-    for (const ChunkStream::Member& member : stream.members) {
-      if (std::ranges::count(stream.users, member.id, &pb::TakeState::User::member_id) != 0)
+    for (const FrameRun& member : stream.members) {
+      if (std::ranges::count(stream.users, member.member_id, &pb::TakeState::User::member_id) != 0)
         continue;
-      const std::string user_id = resolve_user_id(room_id, member.id);
+      const std::string user_id = resolve_user_id(room_id, member.member_id);
       if (user_id.empty()) continue;
       pb::TakeState::User& user = stream.users.emplace_back();
-      user.set_member_id(member.id);
+      user.set_member_id(member.member_id);
       user.set_user_hash(hash_user_id(user_id));
       stream.are_users_saved = std::make_shared<bool>(false);
     }
@@ -242,12 +233,13 @@ class ChunkingTakeWriter final : public TakeWriter {
     if (stream.are_users_saved && *stream.are_users_saved) stream.are_users_saved.reset();
     if (stream.are_users_saved)
       chunk.mutable_users()->Add(stream.users.begin(), stream.users.end());
-    std::vector<ReceiptRange> receipts = std::exchange(stream.earlier_receipts, {});
-    receipts.reserve(receipts.size() + stream.members.size());
-    for (ChunkStream::Member& member : stream.members) {
-      if (member.receipts.count != 0) receipts.push_back(std::exchange(member.receipts, {}));
+    ClaimedChunk claimed{.chunk = std::move(chunk), .saved_flag = stream.are_users_saved};
+    for (const FrameRun& run : std::exchange(stream.earlier_runs, {})) claimed.runs.push_back(run);
+    for (FrameRun& member : stream.members) {
+      if (member.receipts.count != 0) claimed.runs.push_back(member);
+      member.receipts = {};
     }
-    replicator_.add_chunk(std::move(chunk), std::move(receipts), stream.are_users_saved);
+    gate_.add_chunk(std::move(claimed));
   }
 
   void close_urgent_chunks() {
@@ -285,6 +277,7 @@ class ChunkingTakeWriter final : public TakeWriter {
         co_await environment_.scheduler.sleep_for(ChunkReplicator::kSendInterval);
         close_due_chunks(cycle, send_count);
         close_urgent_chunks();
+        gate_.check_chunks();
         replicator_.send_batches();
       }
     }
@@ -293,6 +286,7 @@ class ChunkingTakeWriter final : public TakeWriter {
   StoreTransport transport_;
   Environment environment_;
   ChunkReplicator replicator_;
+  FenceGate gate_{environment_, replicator_};
   DescriptionChanges description_changes_;
   std::map<RoomId, std::vector<std::weak_ptr<bool>>> description_saved_flags_;
   boost::unordered_flat_map<RoomId, RoomStreams> rooms_;

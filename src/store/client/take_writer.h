@@ -9,9 +9,26 @@
 #include "base/metrics.h"
 #include "base/receipt_range.h"
 #include "cluster/environment.h"
+#include "protocol/capture_permit.h"
 #include "protocol/records.pb.h"
 
 namespace cuckoo::store {
+
+/// What a TakeWriter asks its mixer about frames whose claim is below a capture fence. No method
+/// may call the writer.
+class CaptureAuthority {
+ public:
+  virtual ~CaptureAuthority() = default;
+
+  /// True if the room's record has the member's fence `number`, or the take admits no more frames.
+  /// Otherwise a primary starts to lift the fence.
+  virtual bool resolve_fence(TakeId take_id, MemberId member_id, uint32_t number) = 0;
+  /// Returns nothing if the take admits no more frames.
+  [[nodiscard]] virtual std::optional<protocol::CapturePermit> find_permit(
+      TakeId take_id, MemberId member_id, uint64_t instance_id) const = 0;
+  /// Frames that their permit does not allow will never be acknowledged.
+  virtual void report_dropped_frames(RoomId room_id) = 0;
+};
 
 /// The mixer's side of the take store: packs frames into chunks, replicates them and seals takes.
 class TakeWriter {
@@ -26,13 +43,16 @@ class TakeWriter {
   /// Chunks carry a hash of each member's user id, so that erasure by user does not depend on etcd.
   void set_user_id_resolver(UserIdResolver resolver) { user_id_resolver_ = std::move(resolver); }
 
+  /// Without one, fenced frames are held until their room is released.
+  virtual void set_capture_authority(CaptureAuthority& authority) = 0;
+
   /// Retries until the frame is saved, its take is deleted or its room is released. The caller
   /// bounds memory: it has at most 60 s of frames unsaved per singer. A frame can be appended any
   /// number of times, here and on other mixers, in any order, and after the take's seal. Frames and
   /// declarations that would add more than kMaxBlobsPerMember blobs are dropped, and never
-  /// acknowledged.
+  /// acknowledged. If the stores have a capture fence above `claim`, the CaptureAuthority decides.
   virtual void append_frame(RoomId room_id, MemberId member_id, Stamp stamp, ByteSpan payload,
-                            uint64_t receipt) = 0;
+                            uint64_t receipt, protocol::CaptureClaim claim) = 0;
 
   /// Saves the declaration like a frame. It ends a singer's part of the take, so the room's frames
   /// are sent without the usual delay.
@@ -46,12 +66,10 @@ class TakeWriter {
   /// True while a change from save_description() is not synced on two replicas.
   [[nodiscard]] virtual bool has_unsaved_description(RoomId room_id) const = 0;
 
-  /// Reports the room's `sequence` to its replicas. Each reply has the highest that one has been
-  /// told. `verification_age` is as in pb::RoomSequenceRequest.
-  virtual std::vector<Future<Result<uint32_t>>> exchange_room_sequence(RoomId room_id,
-                                                                       uint32_t sequence,
-                                                                       Duration verification_age,
-                                                                       Duration timeout) = 0;
+  /// Succeeds once two of the take's replicas have synced `fence`. From then on, no writer saves a
+  /// newly appended frame of that member with a lower claim, unless its CaptureAuthority allows it.
+  /// After a failure, the fence may take effect or not.
+  virtual Future<Status> write_fence(TakeId take_id, pb::CaptureFence fence) = 0;
 
   /// Drops the room's unsaved frames, which its clients resend to the new primary.
   virtual void release_room(RoomId room_id) = 0;
@@ -79,13 +97,6 @@ class TakeWriter {
  private:
   UserIdResolver user_id_resolver_;
 };
-
-template <typename Response>
-Future<Result<uint32_t>> extract_sequence(Future<Result<Response>> reply) {
-  const Result<Response> response = co_await reply;
-  if (!response) co_return response.error();
-  co_return response->sequence();
-}
 
 std::unique_ptr<TakeWriter> create_take_writer(Environment environment,
                                                TakeWriter::SavedHandler saved_handler);

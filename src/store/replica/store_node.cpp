@@ -1,10 +1,10 @@
 #include "store/replica/store_node.h"
 
 #include "store/client/store_transport.h"
+#include "store/replica/fence_service.h"
 #include "store/replica/placement_controller.h"
 #include "store/replica/read_service.h"
 #include "store/replica/reporter.h"
-#include "store/replica/room_sequences.h"
 #include "store/replica/scrubber.h"
 #include "store/replica/sweeps.h"
 
@@ -62,7 +62,7 @@ class ReplicatedStoreNode final : public StoreNode {
   StoreTransport transport_;
   Replica replica_;
   BlobService blob_service_{replica_};
-  RoomSequences room_sequences_{replica_};
+  FenceService fence_service_{replica_};
   ChangeFeed change_feed_;
   Repairer repairer_{replica_};
   Scrubber scrubber_{replica_, repairer_, blob_service_};

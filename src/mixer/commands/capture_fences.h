@@ -1,0 +1,34 @@
+#pragma once
+
+#include <vector>
+
+#include "protocol/records.pb.h"
+
+// Which capture fences an event needs, and how the room's record counts them.
+
+namespace cuckoo::mixer {
+
+/// For a take that admits no more frames. Only a mixer with an outdated record admits any, so this
+/// fence is never lifted.
+inline constexpr uint32_t kFinalFenceNumber = 1U << 31;
+
+struct TakeFence {
+  uint32_t take_number = 0;
+  uint32_t member_id = 0;
+  uint32_t number = 0;
+
+  auto operator<=>(const TakeFence&) const = default;
+};
+
+/// Returns the next fence of each capture that `event` would end if it followed `record`.
+std::vector<TakeFence> list_required_fences(const pb::RoomRecord& record,
+                                            const pb::RoomEvent& event);
+
+/// Call before `event` is applied to the record's capture windows.
+void update_fence_numbers(pb::RoomRecord& record, const pb::RoomEvent& event);
+
+/// Returns null unless the take admits frames and has that participant.
+const pb::Participant* find_admitted_participant(const pb::RoomRecord& record, uint32_t take_number,
+                                                 uint32_t member_id);
+
+}  // namespace cuckoo::mixer

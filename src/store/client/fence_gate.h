@@ -1,0 +1,75 @@
+#pragma once
+
+#include <deque>
+#include <list>
+#include <map>
+
+#include "store/client/chunk_replicator.h"
+#include "store/client/claimed_chunk.h"
+#include "store/client/take_state.h"
+
+namespace cuckoo::store {
+
+/// Passes a chunk to the replicator only after a read of its take's capture fences that began once
+/// the chunk was closed. So no store gets a frame that reached this mixer after the commit of a
+/// mute that it lacked. See docs/failover.md and models/save_fence.pml.
+///
+/// A member's frames whose claim is below that member's fence are held until the CaptureAuthority
+/// has the fence's number, and are then filtered by its permit. The others go on at once.
+class FenceGate {
+ public:
+  FenceGate(Environment environment, ChunkReplicator& replicator)
+      : environment_(environment), replicator_(replicator) {}
+
+  void set_authority(CaptureAuthority& authority) { authority_ = &authority; }
+  void add_chunk(ClaimedChunk chunk);
+  /// Reads the fences for the chunks that wait, and decides on held frames. Call it at every send.
+  void check_chunks();
+  void drop_room(RoomId room_id);
+  [[nodiscard]] size_t count_bytes() const;
+
+ private:
+  /// The chunks of one take in one read.
+  struct TakeCheck {
+    TakeId take_id;
+    /// Empty once the check has ended.
+    std::vector<ClaimedChunk> chunks;
+    CaptureFences fences;
+    size_t pending_count = 0;
+    size_t counted_count = 0;
+  };
+
+  struct Round {
+    std::vector<TakeCheck> checks;
+    size_t pending_call_count = 0;
+  };
+
+  /// What one store is asked in a round.
+  struct StoreQuery {
+    pb::ReadCaptureFencesRequest request;
+    /// Into Round::checks, for each entry of the request.
+    std::vector<size_t> check_indexes;
+  };
+
+  struct HeldFrames {
+    uint32_t fence_number = 0;
+    std::deque<ClaimedChunk> chunks;
+  };
+
+  void start_round();
+  Detached read_fences(std::list<Round>::iterator round, std::string address, StoreQuery query);
+  /// `answer` is null if the call has failed.
+  void apply_answer(TakeCheck& check, const pb::ReadCaptureFencesResponse::Entry* answer);
+  void split_chunk(ClaimedChunk chunk, const CaptureFences& fences);
+  void release_frames(TakeId take_id, MemberId member_id, HeldFrames& held);
+  void pass_chunk(ClaimedChunk chunk);
+
+  Environment environment_;
+  ChunkReplicator& replicator_;
+  CaptureAuthority* authority_ = nullptr;
+  std::map<TakeId, std::vector<ClaimedChunk>> waiting_chunks_;
+  std::list<Round> rounds_;
+  std::map<std::pair<TakeId, MemberId>, HeldFrames> held_frames_;
+};
+
+}  // namespace cuckoo::store
