@@ -156,7 +156,11 @@ typedef enum CuckooEventType {
   CUCKOO_EVENT_ENDED,
   /* The device's real sample rate cannot be followed, so the voice has gaps or is off the beat. It
    * sets the error message. The session goes on, and ends with this error in place of CUCKOO_OK. */
-  CUCKOO_EVENT_DEVICE_ERROR
+  CUCKOO_EVENT_DEVICE_ERROR,
+  /* Follows the CUCKOO_EVENT_COMMAND with this `sequence` if that play, pause, seek, stop or close
+   * had taken effect before this member heard of it. After a play or seek, `position_entered` is
+   * the room's position by then, at which this member joins in; otherwise it is 0. */
+  CUCKOO_EVENT_LATE_COMMAND
 } CuckooEventType;
 
 typedef struct CuckooEvent {

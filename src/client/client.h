@@ -41,6 +41,9 @@ class Client final : private session::SessionObserver {
  private:
   void on_joined(const pb::RoomState& state, const pb::Member& self) override;
   void on_room_event(const pb::RoomEvent& event, const pb::RoomState& state) override;
+  void on_late_event(const pb::RoomEvent& event, Duration lateness) override {
+    observer_.on_late_event(event, lateness);
+  }
   void on_clock_sample(const session::ClockSample& sample) override;
   void on_mix_frame(const session::MixFrame& frame) override;
   void on_frame_sending(Tick tick, uint32_t mixer_id) override {

@@ -66,6 +66,8 @@ class TestSinger final : public session::SessionObserver, private PathSender {
   std::shared_ptr<session::Session> session;
   /// Each event with the time from its arrival to the start of its segment.
   std::vector<std::pair<pb::RoomEvent, Duration>> events;
+  /// By sequence.
+  std::map<uint32_t, Duration> reported_lateness;
   /// The mixes that held another singer's real frame.
   std::map<Tick, Stamp> heard_stamps;
   std::set<Stamp> recorded_stamps;
@@ -78,6 +80,9 @@ class TestSinger final : public session::SessionObserver, private PathSender {
 
  private:
   void on_room_event(const pb::RoomEvent& event, const pb::RoomState& state) override;
+  void on_late_event(const pb::RoomEvent& event, Duration lateness) override {
+    reported_lateness[event.sequence()] = lateness;
+  }
   void on_clock_sample(const session::ClockSample& sample) override;
   void on_mix_frame(const session::MixFrame& frame) override;
   void on_frame_saved(Stamp stamp) override { saved_stamps.insert(stamp); }

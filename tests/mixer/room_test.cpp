@@ -307,7 +307,7 @@ TEST_F(SingingRoom, ExpectedFailureMiss13CommandWhileEveryMixerLacksCpu) {
   EXPECT_TRUE(cluster.simulation.world.wait_for(std::move(reply)));
 }
 
-TEST_F(SingingRoom, ExpectedFailureWrong25AllMixersDieBeforeTheAnnouncement) {
+TEST_F(SingingRoom, SeekIsReportedAsLateIfAllMixersDieBeforeItsAnnouncement) {
   const pb::Placement placement = cluster.read_record(kRoom).state().placement();
   const std::string spare_node_id = get_unplaced_node_id();
   const cluster::Revision revision = get_etcd_revision();
@@ -322,7 +322,11 @@ TEST_F(SingingRoom, ExpectedFailureWrong25AllMixersDieBeforeTheAnnouncement) {
   cluster.run_for(5s);
   std::erase_if(first->events, [](const auto& entry) { return !entry.first.has_segment(); });
   ASSERT_EQ(first->events.size(), 1);
-  EXPECT_NONFATAL_FAILURE(EXPECT_GT(first->events[0].second, 0ms) << "WRONG-25", "WRONG-25");
+  const auto& [seek, notice_period] = first->events[0];
+  ASSERT_LT(notice_period, 0ms);
+  // The play at the start of the test was in time.
+  ASSERT_EQ(first->reported_lateness.size(), 1);
+  EXPECT_LT(abs(first->reported_lateness.at(seek.sequence()) + notice_period), kFrameDuration);
 }
 
 // The successor sees the same record and the same reachable member as in the test above.

@@ -116,6 +116,19 @@ void EventQueue::on_room_event(const pb::RoomEvent& event, const pb::RoomState& 
   push_event(result);
 }
 
+void EventQueue::on_late_event(const pb::RoomEvent& event, Duration lateness) {
+  const pb::Segment& segment = event.segment();
+  const int64_t late_sample_count = lateness * kFrameSamples / kFrameDuration;
+  push_event({.type = CUCKOO_EVENT_LATE_COMMAND,
+              .sequence = event.sequence(),
+              .command = static_cast<CuckooCommand>(event.command().kind()),
+              .position_left = int64_t{segment.left_frame_index()} * kFrameSamples,
+              .position_entered =
+                  segment.take_number() == 0
+                      ? 0
+                      : int64_t{segment.start_frame_index()} * kFrameSamples + late_sample_count});
+}
+
 void EventQueue::on_device_error(const Error& error) {
   {
     const std::lock_guard lock(mutex_);

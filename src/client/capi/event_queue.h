@@ -31,6 +31,7 @@ class EventQueue final : public client::ClientObserver {
  private:
   void on_joined(const pb::RoomState& state, const pb::Member& self) override;
   void on_room_event(const pb::RoomEvent& event, const pb::RoomState& state) override;
+  void on_late_event(const pb::RoomEvent& event, Duration lateness) override;
   void on_clock_sample(const session::ClockSample& sample) override { clock_sample_ = sample; }
   void on_frame_abandoned(Stamp /*stamp*/) override { has_abandoned_frame_ = true; }
   void on_device_error(const Error& error) override;

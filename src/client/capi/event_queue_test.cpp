@@ -29,6 +29,22 @@ TEST(EventQueueTest, SeekAndStopWhilePausedReportThePositionLeft) {
   EXPECT_EQ(apply_command(pb::COMMAND_STOP, 0).position_left, 350 * kFrameSamples);
 }
 
+TEST(EventQueueTest, LateSeekReportsThePositionAtWhichTheMemberJoins) {
+  EventQueue queue;
+  session::SessionObserver& observer = queue;
+  pb::RoomEvent seek;
+  seek.set_sequence(7);
+  seek.mutable_command()->set_kind(pb::COMMAND_SEEK);
+  seek.mutable_segment()->set_take_number(4);
+  seek.mutable_segment()->set_start_frame_index(100);
+  observer.on_late_event(seek, 200ms);
+  const CuckooEvent event = queue.wait_for_event(0s).value();
+  EXPECT_EQ(event.type, CUCKOO_EVENT_LATE_COMMAND);
+  EXPECT_EQ(event.sequence, 7);
+  EXPECT_EQ(event.command, CUCKOO_COMMAND_SEEK);
+  EXPECT_EQ(event.position_entered, 110 * kFrameSamples);
+}
+
 TEST(EventQueueTest, EndAfterAnAbandonedFrameIsDataLoss) {
   EventQueue queue;
   session::SessionObserver& observer = queue;

@@ -344,6 +344,16 @@ class RoomSession final : public Session, public std::enable_shared_from_this<Ro
     record_song_end();
     recorder_.follow_state(state_, member_.id());
     observer_.on_room_event(event, state_);
+    if (event.has_segment()) report_lateness(event);
+  }
+
+  void report_lateness(const pb::RoomEvent& event) {
+    const std::optional<RoomTime> room_time = media_.estimate_room_time(scheduler_.now());
+    const RoomTime start_time = get_tick_start(event.segment().start_tick());
+    if (!room_time || *room_time <= start_time) return;
+    const Duration lateness = *room_time - start_time;
+    log_warning("command {} arrived {} ms after it took effect", event.sequence(), lateness / 1ms);
+    observer_.on_late_event(event, lateness);
   }
 
   void poll() {

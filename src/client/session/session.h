@@ -102,6 +102,8 @@ class SessionObserver : public spool::FrameObserver {
   virtual void on_joined(const pb::RoomState& /*state*/, const pb::Member& /*self*/) {}
   /// Events arrive once each, with consecutive sequence numbers. `state` includes `event`.
   virtual void on_room_event(const pb::RoomEvent& /*event*/, const pb::RoomState& /*state*/) {}
+  /// Follows on_room_event() if the segment of `event` had begun `lateness` before it arrived.
+  virtual void on_late_event(const pb::RoomEvent& /*event*/, Duration /*lateness*/) {}
   /// The room clock is continuous across failovers. It can step when a room loses all its mixers.
   virtual void on_clock_sample(const ClockSample& /*sample*/) {}
   /// In arrival order. A tick can arrive twice, from two mixers or as a repair.
