@@ -551,6 +551,9 @@ components:
         address: {type: string}
         load: {$ref: "#/components/schemas/MixerLoad"}
         usage: {$ref: "#/components/schemas/StoreUsage"}
+        waiting_group_count:
+          type: integer
+          description: Placement groups that have no quorum because this store is silent or empty. Absent if none.
     NodeRole:
       type: string
       enum: [mixer, store, coordinator]

@@ -2,8 +2,7 @@
 // store 0 is wiped once. It checks when that store may count again, as in docs/take-store.md.
 // take_store.pml covers seals and reads.
 //
-// Every store sees a new map at once, because stores refuse requests of another epoch. No store is
-// written off.
+// Every store sees a new map at once, because stores refuse requests of another epoch.
 //
 //   is_read   Every quorum has a write that two replicas have acknowledged.
 //
@@ -11,8 +10,8 @@
 //
 // Planted faults.
 // fail "is_read": -DACK_OUTLIVES_COMPARISON
-// fail "is_read": -DINHERITS_ONLY_CURRENT_SET
-// fail "is_read": -DSTART_MAP_PREDATES_RESTART
+// fail "is_read": -DCOMPARES_ONLY_CURRENT_SET
+// fail "is_read": -DCOMPARISON_SKIPS_SILENT_STORE
 
 // Sets of stores are bit masks. Replica set `index` has every store but `index`.
 #define ALL_STORES 15
@@ -29,13 +28,12 @@
   (COVERS_SET(voters, sets, 0) && COVERS_SET(voters, sets, 1) && COVERS_SET(voters, sets, 2) && \
    COVERS_SET(voters, sets, 3))
 
-// EtcdEvidence::get_inherited_sets().
-#ifdef INHERITS_ONLY_CURRENT_SET
-#define INHERITED_SETS BIT(current_set)
+#if defined(COMPARES_ONLY_CURRENT_SET)
+#define HAS_COMPARED IS_QUORUM(scanned_stores | 1, BIT(current_set))
+#elif defined(COMPARISON_SKIPS_SILENT_STORE)
+#define HAS_COMPARED (COUNT(HOLDERS & ~(scanned_stores | 1)) <= 1)
 #else
-#define INHERITED_SETS \
-  (start_holders == 0 || start_holders == ALL_STORES -> replica_sets : \
-   (HAS(start_holders, 0) -> replica_sets & ~start_holders : 0))
+#define HAS_COMPARED IS_QUORUM(scanned_stores | 1, replica_sets)
 #endif
 
 byte current_set = 3;
@@ -48,7 +46,6 @@ bool is_saved;
 
 // Of store 0.
 bool is_wiped, have_acks_expired;
-byte start_holders;  // In the first map that it reads after the wipe.
 byte scanned_stores;
 
 // Valid within one atomic step.
@@ -106,12 +103,7 @@ end:
        stores_with_write = stores_with_write & ~1;
        verified_stores = ALL_STORES - 1
      }
-#ifdef START_MAP_PREDATES_RESTART
-  :: d_step { start_holders == 0 -> start_holders = HOLDERS }
-#else
-  :: d_step { is_wiped && start_holders == 0 -> start_holders = HOLDERS }
-#endif
-  // kAppendTimeout after the wipe.
+  // Its peers register the new process number, which voids its earlier acknowledgement.
   :: d_step {
        is_wiped && !have_acks_expired ->
        have_acks_expired = true;
@@ -121,10 +113,9 @@ end:
      }
   :: d_step {
        !HAS(verified_stores, 0) &&
-       (!HAS(HOLDERS, 0) || IS_QUORUM(scanned_stores | 1, INHERITED_SETS)) ->
+       (!HAS(HOLDERS, 0) || HAS_COMPARED) ->
        verified_stores = ALL_STORES;
-       scanned_stores = 0;
-       start_holders = ALL_STORES
+       scanned_stores = 0
      }
   :: d_step {
        is_saved ->

@@ -1,10 +1,10 @@
 // One take of one or two chunks on three replicas: append, seal, revise, read, repair and delete,
 // as in docs/take-store.md. scripts/check-models runs the cases below.
 //
-// Any step can be delayed without limit, which covers every silence and every outage of etcd. In
-// each run a timer can write off one replica, and replica 0 can be wiped, rolled back or corrupted
-// once; the replicas are symmetric. Erasure, lists and the repair of manifests are left out, a
-// quorum answers at one instant, and a placement move is one step between two seals.
+// Any step can be delayed without limit, which covers every silence and every outage of etcd.
+// Replica 0 can be wiped, rolled back or corrupted once, and nothing reveals a rollback; the replicas
+// are symmetric. Erasure, lists and the repair of manifests are left out, a quorum answers at one
+// instant, and a placement move is one step between two seals.
 //
 // Always:
 //   has_saved_chunks   Some replica has each saved chunk, unless the take is deleted.
@@ -13,67 +13,38 @@
 //   covers_saved       A manifest lists every chunk that was saved before its seal.
 //   is_monotonic       No read returns an older revision than an earlier one, or a deleted take.
 //   is_immutable       A revision has one chunk list.
-// covers_saved and is_monotonic exempt one kind of write: replica 0 has lost it, and has then
-// finished its comparison without the write's other replica, while neither a running node, nor etcd,
-// nor a store outside the group had its write mark. A seal may lack such a chunk only if its quorum
-// does, and reads may go back only at that comparison. A mark counts as recorded if its writer
-// reaches etcd before it dies. journal/bug-LOSS-7-hidden-rollback.md has the proof.
-//
-// With HAS_MARK_KEEPER, one store outside the group is reachable for every write and runs during the
-// comparison. A writer cannot know which, so it waits for all. The others are left out, as if they died.
-//
-// REVISION_FLOOR is constant, which assumes that the store's clock is past the take's start. Reads
-// of an earlier revision by its number are left out.
 //
 // Proposals are ordered by ballot here, which suffices for one loss of etcd. seal_order.pml has
 // the order that the stores use.
 //
 // pass: -DHAS_DISK_FAULT
-// pass: -DHAS_DISK_FAULT -DHAS_UPLOADS
 // pass: -DCHUNK_COUNT=1 -DHAS_DISK_FAULT -DHAS_MOVE
 // pass: -DSEALER_COUNT=2
 // pass: -DHAS_ETCD_LOSS -DHAS_SEALER_CRASH
 // pass: -DCHUNK_COUNT=1 -DHAS_DISK_FAULT -DHAS_POWER_LOSS -DHAS_DELETION
-// pass: -DCHUNK_COUNT=0 -DHAS_DISK_FAULT -DHAS_DELETION -DHAS_ETCD_LOSS
 // pass: -DCHUNK_COUNT=1 -DHAS_PARTIAL_DELETION
-// pass: -DCHUNK_COUNT=0 -DHAS_PARTIAL_DELETION -DHAS_DISK_FAULT -DHAS_NO_EXEMPTION
-// pass: -DCHUNK_COUNT=0 -DHAS_PARTIAL_DELETION -DHAS_DISK_FAULT -DHAS_ETCD_LOSS -DHAS_MARK_KEEPER -DHAS_NO_EXEMPTION
-// pass: -DCHUNK_COUNT=1 -DHAS_DISK_FAULT -DHAS_ETCD_LOSS -DHAS_MARK_KEEPER -DHAS_NO_EXEMPTION
-// pass: -DCHUNK_COUNT=0 -DHAS_DISK_FAULT -DHAS_DELETION -DHAS_ETCD_LOSS -DHAS_SEALER_CRASH -DHAS_MARK_KEEPER -DHAS_NO_EXEMPTION
-// pass: -DCHUNK_COUNT=1 -DHAS_DISK_FAULT -DHAS_ETCD_LOSS -DHAS_SEALER_CRASH -DWRITE_OFF_CANDIDATES=1 -l
-// pass: -DCHUNK_COUNT=1 -DHAS_DISK_FAULT -DHAS_ETCD_LOSS -DHAS_SEALER_CRASH -DWRITE_OFF_CANDIDATES=2 -l
-// pass: -DCHUNK_COUNT=1 -DHAS_DISK_FAULT -DHAS_ETCD_LOSS -DHAS_SEALER_CRASH -DWRITE_OFF_CANDIDATES=4 -l
+// pass: -DCHUNK_COUNT=0 -DHAS_DISK_FAULT -DHAS_DELETION -DHAS_ETCD_LOSS -DHAS_SEALER_CRASH
+// pass: -DCHUNK_COUNT=0 -DHAS_DISK_FAULT -DHAS_PARTIAL_DELETION -DHAS_ETCD_LOSS
+// pass: -DCHUNK_COUNT=1 -DHAS_DISK_FAULT -DHAS_ETCD_LOSS -DHAS_SEALER_CRASH -l
 // pass: -DCHUNK_COUNT=1 -DSEALER_COUNT=2 -DHAS_ETCD_LOSS -DHAS_SEALER_CRASH -l
 //
-// Planted faults. The first five are those of the design without revisions.
-// fail "has_saved_chunks": -DCHUNK_COUNT=1 -DHAS_DISK_FAULT -DSEAL_DISCARDS
+// Planted faults. In the first four, a restarted store compares itself without a silent replica.
+// fail "covers_saved": -DCHECKS_ONLY_CHUNKS -DHAS_DISK_FAULT -DCOMPARISON_SKIPS_SILENT_STORE
+// fail "is_monotonic": -DCHUNK_COUNT=0 -DHAS_DISK_FAULT -DHAS_DELETION -DCOMPARISON_SKIPS_SILENT_STORE
+// fail "is_monotonic": -DCHUNK_COUNT=0 -DHAS_DISK_FAULT -DHAS_PARTIAL_DELETION -DCOMPARISON_SKIPS_SILENT_STORE
+// fail "is_monotonic": -DCHUNK_COUNT=0 -DHAS_DISK_FAULT -DCOMPARISON_SKIPS_SILENT_STORE
+// fail "has_saved_chunks": -DCHUNK_COUNT=1 -DHAS_DISK_FAULT -DSEAL_DISCARDS -DCOMPARISON_SKIPS_SILENT_STORE
 // fail "has_saved_chunks": -DCHUNK_COUNT=1 -DTIMER_WRITES_OFF_TWO -DSEAL_DISCARDS
 // fail "covers_saved": -DCHECKS_ONLY_CHUNKS -DTIMER_WRITES_OFF_TWO
 // fail "covers_saved": -DCHECKS_ONLY_CHUNKS -DHAS_DISK_FAULT -DREOPENED_STORE_STAYS_VERIFIED
-// fail "covers_saved": -DCHECKS_ONLY_CHUNKS -DHAS_DISK_FAULT -DONLY_ETCD_REVEALS_ROLLBACK
 // fail "is_finished": -DCHUNK_COUNT=1 -DNEVER_REVISES
 // fail "is_monotonic": -DCHUNK_COUNT=1 -DREAD_SKIPS_WRITE_BACK
 // fail "is_monotonic": -DCHUNK_COUNT=0 -DHAS_PARTIAL_DELETION -DREAD_SKIPS_DELETIONS
 // fail "is_immutable": -DSEALER_COUNT=2 -DDELETES_KEY_UNCONDITIONALLY
-// fail "covers_saved": -DCHECKS_ONLY_CHUNKS -DHAS_DISK_FAULT -DHAS_UPLOADS -DIGNORES_RECORDED_MARKS
-// fail "is_monotonic": -DCHUNK_COUNT=0 -DHAS_DISK_FAULT -DHAS_DELETION -DIGNORES_RECORDED_MARKS
-// fail "is_monotonic": -DCHUNK_COUNT=0 -DHAS_DISK_FAULT -DIGNORES_DECIDED_SEALS
 // fail "is_immutable": -DCHUNK_COUNT=1 -DHAS_ETCD_LOSS -DHAS_SEALER_CRASH -DIGNORES_PROPOSALS
 // fail "is_immutable": -DCHUNK_COUNT=1 -DSEALER_COUNT=2 -DHAS_ETCD_LOSS -DSEALERS_SHARE_BALLOT
-// fail "covers_saved": -DCHECKS_ONLY_CHUNKS -DHAS_DISK_FAULT -DMIXER_RECORDS_NO_MARKS
-// fail "is_immutable": -DCHUNK_COUNT=1 -DHAS_DISK_FAULT -DHAS_ETCD_LOSS -DREVISION_FLOOR=0
-// fail "is_immutable": -DCHUNK_COUNT=1 -DHAS_DISK_FAULT -DHAS_ETCD_LOSS -DHAS_SEALER_CRASH -DINHERITS_BELOW_FLOOR
-// fail "is_immutable": -DCHUNK_COUNT=1 -DHAS_DISK_FAULT -DHAS_ETCD_LOSS -DHAS_SEALER_CRASH -DIGNORES_UNDECIDED_SEALS
-// fail "is_monotonic": -DCHUNK_COUNT=0 -DHAS_DISK_FAULT -DHAS_ETCD_LOSS -DHAS_MARK_KEEPER -DHAS_NO_EXEMPTION -DREADER_COPIES_NO_MARKS
-// fail "is_monotonic": -DCHUNK_COUNT=0 -DHAS_PARTIAL_DELETION -DHAS_DISK_FAULT -DREADER_RECORDS_NO_MARKS
-// fail "covers_saved": -DCHUNK_COUNT=1 -DHAS_DISK_FAULT -DHAS_MARK_KEEPER -DHAS_NO_EXEMPTION -DMIXER_SKIPS_KEEPER
 // fail "covers_saved": -DHAS_DISK_FAULT -DSEAL_SKIPS_SILENT_STORE
 // fail "has_saved_chunks": -DCHUNK_COUNT=1 -DHAS_DISK_FAULT -DHAS_MOVE -DMOVE_SKIPS_SILENT_STORE
-//
-// The exempted writes: LOSS-7, WRONG-1 and WRONG-2.
-// fail "covers_saved": -DCHECKS_ONLY_CHUNKS -DHAS_DISK_FAULT -DHAS_NO_EXEMPTION
-// fail "is_monotonic": -DCHUNK_COUNT=0 -DHAS_DISK_FAULT -DHAS_DELETION -DHAS_ETCD_LOSS -DHAS_NO_EXEMPTION
-// fail "is_monotonic": -DCHUNK_COUNT=0 -DHAS_DISK_FAULT -DHAS_ETCD_LOSS -DHAS_NO_EXEMPTION
 
 #ifdef SEAL_SKIPS_SILENT_STORE
 #define SEAL_SOURCES (ALL_REPLICAS - written_off_replicas | quorum | host)
@@ -87,13 +58,6 @@
 #endif
 #ifndef CHUNK_COUNT
 #define CHUNK_COUNT 2
-#endif
-// A run writes off at most one replica, so three cases with one each cover all runs in less memory.
-#ifndef WRITE_OFF_CANDIDATES
-#define WRITE_OFF_CANDIDATES ALL_REPLICAS
-#endif
-#ifndef REVISION_FLOOR
-#define REVISION_FLOOR 4
 #endif
 #ifndef SEALER_COUNT
 #define SEALER_COUNT 1
@@ -122,8 +86,7 @@ byte states[3];
 byte listed_chunks[3];  // In the index.
 byte intact_chunks[3];
 byte verified_replicas = ALL_REPLICAS;
-byte damaged_replicas;  // Known to have lost data. Those in neither set are unchecked.
-byte written_off_replicas;
+byte written_off_replicas;  // Only planted faults write off a replica.
 byte fenced_replicas;
 
 #define NO_KEY 254
@@ -132,16 +95,6 @@ byte current_sealers;     // Those whose compare-and-swap of the key would succe
 byte active_sealers;
 byte state_acks[SEALER_COUNT];
 bool is_seal_confirmed;
-
-// What the write marks of replica 0 in etcd cover.
-byte recorded_state;
-byte recorded_chunks;
-// The writes of replica 0 whose marks etcd has lost, or could not be given.
-byte unrecorded_state;
-byte unrecorded_chunks;
-// Those of them that a comparison has missed.
-byte exempt_chunks;
-byte revision_floor;
 
 // A proposal is a state, a ballot and a seal id. The merge of two is their maximum. Proposals matter
 // only after a loss of etcd, so the other cases leave them out.
@@ -159,7 +112,6 @@ byte chunk_acks;
 byte saved_chunks;
 
 bool are_faults_over, has_disk_failed, has_power_failed, has_sealer_crashed, was_etcd_lost, has_moved;
-bool is_damage_hidden;
 bool is_deletion_confirmed;
 byte last_read_state;
 
@@ -181,7 +133,11 @@ hidden byte has_saved_chunks, is_finished, covers_saved, is_monotonic, is_immuta
 #define MAX_WRITTEN_OFF_COUNT 2
 #else
 #define IS_QUORUM(mask) (COUNT((mask) & verified_replicas) >= 2 || (mask) == ALL_REPLICAS)
+#if defined(COMPARISON_SKIPS_SILENT_STORE) || defined(SEAL_SKIPS_SILENT_STORE)
 #define MAX_WRITTEN_OFF_COUNT 1
+#else
+#define MAX_WRITTEN_OFF_COUNT 0
+#endif
 #endif
 
 #define MERGE(values, mask) \
@@ -199,26 +155,6 @@ inline choose_quorum() {
   :: quorum = ALL_REPLICAS
   fi;
   merged_state = QUORUM_STATE(quorum)
-}
-
-// Once replica 0 is verified or known to be damaged after its disk fault, no step reads what etcd
-// knows of its writes. Constant values keep the state space small.
-#ifdef HAS_POWER_LOSS
-#define ARE_MARKS_NEEDED true
-#else
-#define ARE_MARKS_NEEDED (!has_disk_failed || !HAS(verified_replicas | damaged_replicas, 0))
-#endif
-
-inline forget_unneeded_marks() {
-  if
-  :: !ARE_MARKS_NEEDED ->
-     recorded_state = DELETED;
-     recorded_chunks = 0;
-     unrecorded_state = OPEN;
-     unrecorded_chunks = 0;
-     is_damage_hidden = false
-  :: else
-  fi
 }
 
 inline check_saved_chunks() {
@@ -263,18 +199,12 @@ inline check_saved_chunks() {
 #define ACCEPTS_APPENDS(replica) (states[replica] != DELETED)
 #endif
 
-#ifdef IGNORES_RECORDED_MARKS
-#define HAS_RECORDED_WRITES(replica) true
-#else
-#define HAS_RECORDED_WRITES(replica) \
-  (replica != 0 || states[0] >= recorded_state && \
-                   (states[0] == DELETED || (recorded_chunks & ~listed_chunks[0]) == 0))
-#endif
-
+#ifdef COMPARISON_SKIPS_SILENT_STORE
 #define CAN_COMPARE(replica, mask) \
-  (IS_QUORUM(mask) || HAS(mask, replica) && ((mask) & damaged_replicas) == 0 && \
-                      HAS_RECORDED_WRITES(replica) && \
-                      (ALL_REPLICAS - (mask) & ~written_off_replicas) == 0)
+  (IS_QUORUM(mask) || HAS(mask, replica) && (ALL_REPLICAS - (mask) & ~written_off_replicas) == 0)
+#else
+#define CAN_COMPARE(replica, mask) IS_QUORUM(mask)
+#endif
 
 active [3] proctype run_replica() {
 end:
@@ -287,25 +217,13 @@ end:
        if
        :: COUNT(chunk_acks) == 2 ->
           saved_chunks = saved_chunks | BIT(chunk_index);
-#if defined(HAS_DISK_FAULT) && !defined(MIXER_RECORDS_NO_MARKS)
-          if
-          :: HAS(chunk_acks, 0) && ARE_MARKS_NEEDED ->
-             recorded_chunks = recorded_chunks | BIT(chunk_index)
-#if !defined(HAS_UPLOADS) && (!defined(HAS_MARK_KEEPER) || defined(MIXER_SKIPS_KEEPER))
-          // The mixer cannot reach etcd until it dies, with every keeper that it has waited for.
-          :: HAS(chunk_acks, 0) && ARE_MARKS_NEEDED ->
-             unrecorded_chunks = unrecorded_chunks | BIT(chunk_index)
-#endif
-          :: else
-          fi;
-#endif
           chunk_index++;
           chunk_acks = 0
        :: else
        fi;
        skip
      }
-  // The comparison after a restart. It outlasts the acknowledgements from before the restart.
+  // The comparison after a restart. Its process number voids the acknowledgements from before.
   :: atomic {
        !HAS(verified_replicas, _pid) ->
        if
@@ -316,31 +234,13 @@ end:
        fi;
        d_step {
          merged_state = QUORUM_STATE(quorum);
-#ifndef IGNORES_DECIDED_SEALS
-         merged_state = MAX(merged_state, (IS_QUORUM(quorum) || seal_key == NO_KEY -> OPEN : seal_key));
-#endif
-#ifndef IGNORES_UNDECIDED_SEALS
-         current_sealers = (!IS_QUORUM(quorum) && seal_key == OPEN -> 0 : current_sealers);
-#endif
          APPLY_STATE(_pid, merged_state);
          APPLY_PROPOSAL(_pid, MERGE(proposals, quorum));
          STORE_CHUNKS(_pid, UNITE(intact_chunks, quorum) & ~CHUNKS(states[_pid]));
-         revision_floor = (was_etcd_lost && !IS_QUORUM(quorum) -> REVISION_FLOOR : revision_floor);
          // The stores seal an open take that no room lists.
          is_seal_confirmed = is_seal_confirmed && states[_pid] != OPEN;
-#ifndef HAS_NO_EXEMPTION
-         if
-         :: _pid == 0 && is_damage_hidden && !IS_QUORUM(quorum) ->
-            last_read_state = (states[0] < last_read_state && last_read_state <= unrecorded_state ->
-                               states[0] : last_read_state);
-            exempt_chunks = exempt_chunks | unrecorded_chunks & ~listed_chunks[0]
-         :: else
-         fi;
-#endif
          fenced_replicas = fenced_replicas | ((fenced_replicas & quorum) != 0 -> BIT(_pid) : 0);
          verified_replicas = verified_replicas | BIT(_pid);
-         damaged_replicas = damaged_replicas & ~BIT(_pid);
-         forget_unneeded_marks();
          chunk_acks = chunk_acks & ~BIT(_pid);
          for (loop_index : 0 .. SEALER_COUNT - 1) {
            state_acks[loop_index] = (state_acks[loop_index] == BIT(_pid) -> 0 : state_acks[loop_index])
@@ -351,7 +251,6 @@ end:
   // A write-off. Before a disk fault or a restart it would have no effect.
   :: d_step {
        (has_disk_failed || has_power_failed || MAX_WRITTEN_OFF_COUNT > 1) && !are_faults_over &&
-       HAS(WRITE_OFF_CANDIDATES, _pid) &&
        !HAS(written_off_replicas, _pid) && COUNT(written_off_replicas) < MAX_WRITTEN_OFF_COUNT ->
        written_off_replicas = written_off_replicas | BIT(_pid)
      }
@@ -408,11 +307,6 @@ inline choose_replica(excluded_replicas) {
 }
 
 #define SEALER (_pid - 3)
-#ifdef INHERITS_BELOW_FLOOR
-#define IS_INHERITABLE(revision) ((revision) > REVISION(merged_state))
-#else
-#define IS_INHERITABLE(revision) ((revision) == REVISION(winner))
-#endif
 
 active [SEALER_COUNT] proctype run_sealer() {
   byte winner;
@@ -465,8 +359,7 @@ end:
     :: else
     fi;
 #ifndef SEAL_DISCARDS
-    covers_saved = (saved_chunks & ~winner & ~(exempt_chunks & ~UNITE(listed_chunks, quorum))) == 0 ||
-                   are_faults_over || IS_DELETION_STARTED;
+    covers_saved = (saved_chunks & ~winner) == 0 || are_faults_over || IS_DELETION_STARTED;
     assert(covers_saved);
 #else
     if
@@ -474,13 +367,13 @@ end:
     :: else
     fi;
 #endif
-    winner = MAX(REVISION(merged_state) + 1, revision_floor) << 2 | winner;
+    winner = (REVISION(merged_state) + 1) << 2 | winner;
 #ifdef HAS_ETCD_LOSS
     previous_state = merged_state;
     proposal = MERGE(proposals, quorum);
     if
 #ifndef IGNORES_PROPOSALS
-    :: IS_INHERITABLE(proposal >> 12) && SEAL_ID(proposal) != seal_id &&
+    :: proposal >> 12 == REVISION(winner) && SEAL_ID(proposal) != seal_id &&
        (CHUNKS(PROPOSED_STATE(proposal)) & ~UNITE(intact_chunks, ALL_REPLICAS)) == 0 ->
        winner = PROPOSED_STATE(proposal)
 #endif
@@ -573,9 +466,6 @@ commit:
 #else
        :: HAS(current_sealers, SEALER) ->
 #endif
-#ifdef HAS_DISK_FAULT
-          recorded_state = MAX(recorded_state, (HAS(state_acks[SEALER], 0) -> winner : OPEN));
-#endif
           seal_key = NO_KEY;
           current_sealers = 0
        :: else
@@ -606,12 +496,6 @@ inline read_take(mask) {
   is_monotonic = merged_state >= last_read_state;
   assert(is_monotonic);
   last_read_state = merged_state;
-#if defined(HAS_MARK_KEEPER) && !defined(READER_COPIES_NO_MARKS)
-  recorded_state = MAX(recorded_state, (HAS(mask, 0) -> merged_state : OPEN));
-#endif
-#if defined(HAS_PARTIAL_DELETION) && !defined(READER_RECORDS_NO_MARKS)
-  recorded_state = (HAS(mask, 0) && merged_state == DELETED -> DELETED : recorded_state);
-#endif
 #ifndef READ_SKIPS_WRITE_BACK
   for (loop_index : 0 .. 2) {
     APPLY_STATE(loop_index, (HAS(mask, loop_index) && IS_WRITTEN_BACK(merged_state) -> merged_state : OPEN))
@@ -643,14 +527,7 @@ inline damage_disk() {
      fi;
 #endif
 #ifndef REOPENED_STORE_STAYS_VERIFIED
-     verified_replicas = verified_replicas & ~1;
-     if
-     :: damaged_replicas = 1     // A running node or its report shows it a write mark that it lacks.
-     :: is_damage_hidden = true  // None of them is left.
-#ifdef ONLY_ETCD_REVEALS_ROLLBACK
-     :: skip                     // A mixer is left, but etcd was down.
-#endif
-     fi
+     verified_replicas = verified_replicas & ~1
 #endif
   fi;
   has_disk_failed = true;
@@ -658,7 +535,6 @@ inline damage_disk() {
   // A deletion that no read has shown may vanish with its only copy.
   is_deletion_confirmed = IS_DELETION_STARTED || last_read_state == DELETED;
 #endif
-  forget_unneeded_marks();
   check_saved_chunks()
 }
 
@@ -692,7 +568,6 @@ active proctype run_clients_and_faults() {
        choose_replica(0);
        is_deletion_confirmed = true;
        last_read_state = DELETED;
-       recorded_state = (target == 0 -> recorded_state : DELETED);
        APPLY_STATE((target + 1) % 3, DELETED);
        APPLY_STATE((target + 2) % 3, DELETED)
      }
@@ -715,7 +590,7 @@ active proctype run_clients_and_faults() {
   // The hand-off of a manifest's chunks, which follows, is part of the same step.
   :: atomic {
        !are_faults_over && !has_moved && verified_replicas == ALL_REPLICAS && chunk_acks == 0 &&
-       active_sealers == 0 && exempt_chunks == 0 ->
+       active_sealers == 0 ->
        has_moved = true;
        choose_quorum();
        choose_replica(0);
@@ -741,18 +616,8 @@ active proctype run_clients_and_faults() {
 #endif
 #ifdef HAS_ETCD_LOSS
   :: d_step {
-       !are_faults_over && !was_etcd_lost &&
-       (seal_key != NO_KEY || ARE_MARKS_NEEDED && (recorded_state != OPEN || recorded_chunks != 0)) ->
+       !are_faults_over && !was_etcd_lost && seal_key != NO_KEY ->
        was_etcd_lost = true;
-#ifdef HAS_DISK_FAULT
-       unrecorded_state = MAX(recorded_state, (seal_key == NO_KEY -> OPEN : seal_key));
-       unrecorded_state = (ARE_MARKS_NEEDED -> unrecorded_state : OPEN);
-       unrecorded_chunks = unrecorded_chunks | recorded_chunks;
-#endif
-#ifndef HAS_MARK_KEEPER
-       recorded_state = (ARE_MARKS_NEEDED -> OPEN : DELETED);
-       recorded_chunks = 0;
-#endif
        key_ballot = 0;
        seal_key = NO_KEY;
        current_sealers = 0
@@ -768,12 +633,6 @@ active proctype run_clients_and_faults() {
        has_power_failed = false;
        has_sealer_crashed = false;
        was_etcd_lost = false;
-       is_damage_hidden = false;
-       recorded_state = DELETED;  // No later step changes this value.
-       recorded_chunks = 0;
-       unrecorded_state = OPEN;
-       unrecorded_chunks = 0;
-       exempt_chunks = 0;
        has_moved = false;
 #ifdef HAS_ETCD_LOSS
        key_ballot = 0;

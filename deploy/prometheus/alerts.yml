@@ -166,6 +166,22 @@ groups:
           summary: This store's syncs are slow.
           runbook: docs/runbooks/store-slow.md
 
+      - alert: CuckooGroupsWaitForStore
+        expr: max by (awaited_store) (cuckoo_store_waiting_groups) > 0
+        for: 1m
+        labels: { severity: page, promise: "all_saved" }
+        annotations:
+          summary: Placement groups neither save nor read until {{ $labels.awaited_store }} is started or replaced.
+          runbook: docs/runbooks/store-down.md
+
+      - alert: CuckooStoreRebuildUnproven
+        expr: cuckoo_store_unproven_groups > 0
+        for: 1m
+        labels: { severity: ticket, promise: "saved_durable" }
+        annotations:
+          summary: An empty store was rebuilt beside an unverified one. Keep the empty store's former disk.
+          runbook: docs/runbooks/store-down.md
+
       - alert: CuckooStoreNotCaughtUp
         expr: cuckoo_store_trust < 2 or cuckoo_store_incomplete_takes > 0
         for: 20m

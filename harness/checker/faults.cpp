@@ -5,7 +5,7 @@
 namespace cuckoo::checker {
 namespace {
 
-/// A restarted store waits out the 5 s in which an append can be acknowledged.
+/// The longest that a restarted store needs both of its peers.
 constexpr Duration kStoreComparisonTime = 5s;
 
 bool damages_disk(const history::FaultRecord& fault) {
@@ -42,7 +42,8 @@ std::vector<Period> find_store_quorum_losses(const history::RunHistory& run) {
       const Period overlap(std::max(first.interval.start, second.interval.start),
                            std::min(first.interval.end, second.interval.end));
       if (overlap.start <= overlap.end) losses.push_back(overlap);
-      if (damages_disk(first) && second.interval.end != history::kNever &&
+      if ((damages_disk(first) || first.action == "kill") &&
+          second.interval.end != history::kNever &&
           Period(first.interval).widen_by(0s, kStoreComparisonTime).overlaps(second.interval)) {
         losses.emplace_back(overlap.start, second.interval.end);
       }

@@ -16,6 +16,7 @@ constexpr double kDurationS = 20;
 /// Every room is singing by then.
 constexpr double kFirstFaultS = 4;
 constexpr double kMaxSilenceS = 3600;
+constexpr double kOperatorDelayS = 40;
 constexpr double kMixerRecoveryS = 5;
 
 constexpr std::string_view kFixedTables = R"(
@@ -175,6 +176,7 @@ class Generator {
   /// One fault at a time.
   void add_store_faults() {
     bool has_lost_data = false;
+    double verified_s = 0;
     double at_s = draw_number(kFirstFaultS, kDurationS + 1);
     for (size_t count = random_.draw_index(3); count > 0 && at_s < kDurationS + 1; --count) {
       std::string target = fmt::format("store:{}", random_.draw_index(store_count_));
@@ -190,10 +192,13 @@ class Generator {
       } else if (draw_bernoulli(0.3)) {
         target = "store:all";
       } else if (count == 1 && !has_lost_data && draw_bernoulli(0.2)) {
-        return add_fault(at_s, action, target, std::nullopt);
+        if (at_s >= verified_s) return add_fault(at_s, action, target, std::nullopt);
+        // A restarted store waits for this one, until an operator repairs or replaces it.
+        return add_fault(at_s, action == "kill" ? "wipe" : action, target, kOperatorDelayS);
       }
       const double duration_s = draw_duration(10);
       add_fault(at_s, action, target, duration_s);
+      if (action == "kill") verified_s = at_s + duration_s + (target == "store:all" ? 6 : 0.5);
       at_s += duration_s + draw_duration(6);
     }
   }

@@ -57,6 +57,8 @@ class SimulatedDisk {
   [[nodiscard]] bool has_quarantined_files() const { return has_quarantined_files_; }
   /// Flips `bit_count` random bits of random blobs. Returns false if there is no blob.
   bool flip_bits(Random& random, size_t bit_count);
+  /// Flips one bit of the blob.
+  void corrupt_blob(const std::string& key) { image_.at(key).bytes.back() ^= 1; }
   /// Cuts the newest `byte_count` bytes of blob data. Returns false if there is no blob.
   bool truncate_blobs(size_t byte_count);
 

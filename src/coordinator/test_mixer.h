@@ -27,6 +27,8 @@ class TestMixer : public TestNode {
       load.set_max_room_seats(
           std::clamp<int>(seat_capacity - count_reserved_seats(), 0, kMaxSeats));
       load.set_takeover_count(takeover_count);
+      load.mutable_unusable_groups()->mutable_indexes()->Assign(unusable_groups.begin(),
+                                                                unusable_groups.end());
       return make_ready_future<Result<pb::MixerLoad>>(load);
     });
     node.transport.set_handler<pb::DrainMixerRequest>([this](const auto&) {
@@ -71,6 +73,7 @@ class TestMixer : public TestNode {
 
   uint32_t seat_capacity;
   uint64_t takeover_count = 0;
+  std::vector<uint32_t> unusable_groups;
   size_t load_request_count = 0;
   size_t takeover_wait_count = 0;
   std::map<RoomId, uint32_t> room_seats;

@@ -82,7 +82,9 @@ Future<Result<pb::RoomState>> RoomTable::create_room(pb::CreateRoomRequest reque
                     "seat_count must be from 2 to 8, and preset and codec_profile known ones"};
   }
   std::string refusal_reason = get_refusal_reason();
-  if (refusal_reason.empty() && !context_.take_writer.is_writable(request.room_id()))
+  if (refusal_reason.empty() &&
+      (!context_.take_writer.is_writable(request.room_id()) ||
+       context_.take_writer.get_unusable_groups()[store::get_group_index(request.room_id())]))
     refusal_reason = "the room's stores are not writable";
   if (!refusal_reason.empty()) co_return Error{ErrorCode::kNoCapacity, refusal_reason};
 

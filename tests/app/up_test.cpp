@@ -68,6 +68,27 @@ TEST_F(RealProcessUpTest, OutlivesAKilledNodeAndRestartsWithItsRooms) {
   stop_cluster(SIGINT);
 }
 
+TEST_F(RealProcessUpTest, NamesTheStoresThatARestartOrAGroupWouldWaitFor) {
+  ASSERT_NO_FATAL_FAILURE(start_cluster());
+  const auto check_restart = [&](const std::string& node_id) {
+    return run_command({"node", "check-restart", node_id, "--config", client_file});
+  };
+  ASSERT_TRUE(wait_until([&] { return check_restart("store-0").exit_status == 0; }));
+  EXPECT_THAT(check_restart("store-9").output, HasSubstr("no node has the id store-9"));
+  const std::map<std::string, pid_t> pids = list_pids();
+  kill(pids.at("store-2"), SIGKILL);
+  EXPECT_TRUE(wait_until(
+      [&] { return check_restart("store-0").output.find("store-2 is ") != std::string::npos; }));
+  EXPECT_EQ(check_restart("store-0").exit_status, 1);
+  EXPECT_EQ(check_restart("store-2").exit_status, 0);
+  kill(pids.at("store-1"), SIGKILL);
+  EXPECT_TRUE(wait_until([&] {
+    return run_command({"status", "--config", client_file})
+               .output.find("256 placement groups wait for store-2") != std::string::npos;
+  }));
+  stop_cluster(SIGTERM);
+}
+
 TEST_F(RealProcessUpTest, StopsOnHangup) {
   // The test itself can run under nohup.
   const auto previous_handler = std::signal(SIGHUP, SIG_DFL);

@@ -690,7 +690,13 @@ TEST_F(ThreadedDisk, ReadsTheCommittedVersionOneDirectory) {
   }));
   EXPECT_EQ(parse_placement_map(image.at("p").bytes)->stores(2).node_id(), "store-2");
   StoreCluster cluster;
-  for (StoreCluster::Store& replica : cluster.stores) replica.disk.restore_image(image);
+  pb::DiskIdentity identity;
+  EXPECT_TRUE(identity.ParseFromString(image.at("i").bytes));
+  for (StoreCluster::Store& replica : cluster.stores) {
+    // With the fixture's identity, the stores would know that their disks are older ones.
+    image["i"] = replica.disk.copy_image().at("i");
+    replica.disk.restore_image(image);
+  }
   EXPECT_EQ(cluster.read_take(kFixtureTakeId)->size(), 20);
   const auto page = cluster.wait_for(cluster.get_client().list_user_takes("user-2", "", 1));
   EXPECT_EQ(page->manifests.at(0).description().participants(1).name(), "name-2");

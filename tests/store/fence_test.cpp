@@ -77,6 +77,10 @@ TEST(Fault, NewStoreAtTheAddressOfADeadOneDoesNotVoteForIt) {
   cluster.run_for(10s);
   EXPECT_FALSE(seal.is_ready());
   cluster.start_store(0);
+  cluster.run_for(1min);
+  EXPECT_FALSE(seal.is_ready());
+  cluster.stores[1].host = "store-4";
+  cluster.start_store(1);
   cluster.wait_for(seal);
   EXPECT_TRUE(cluster.verify_take(take_id));
 }
@@ -125,10 +129,12 @@ TEST(Fault, SealKeepsFramesAcknowledgedByAStoreWipedBetweenTheTwoFences) {
   ASSERT_FALSE(attempt.is_ready());
   network.heal_partition(delay);
   cluster.run_for(1s);
-  ASSERT_TRUE(attempt.is_ready());
+  // Store 1 knows that the process which answered first has been replaced.
+  ASSERT_FALSE(attempt.is_ready());
   network.heal_partition(partition);
   cluster.wait_for(cluster.start_seal(request.description(), 1));
   EXPECT_TRUE(cluster.verify_take(take_id));
+  EXPECT_EQ(cluster.wait_for(cluster.get_client().get_manifest(take_id))->revision(), 1);
 }
 
 TEST(Fault, FramesSentAfterARollbackThatLostTheSealReachTheTake) {

@@ -1,7 +1,6 @@
 // Saving while stores are slow, full, down or without power, or etcd is lost.
 
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "tests/store/store_cluster.h"
 
@@ -47,14 +46,12 @@ Duration measure_max_save_latency(Duration sync_delay, Duration commit_delay) {
   return max_latency;
 }
 
-TEST(Fault, KnownIssueOneSlowStoreDelaysSavesByACommitToEtcd) {
+TEST(Fault, SlowEtcdBesideASlowStoreDelaysNoSave) {
   EXPECT_LT(measure_max_save_latency(0ms, 300ms), 220ms);
-  const Duration latency = measure_max_save_latency(2s, 300ms);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(latency, 220ms) << "MISS-62", "MISS-62");
-  EXPECT_LT(latency, 1s);
+  EXPECT_LT(measure_max_save_latency(2s, 300ms), 220ms);
 }
 
-TEST(Fault, OutageOfEtcdBesideADeadStoreDelaysOnlyTheFirstSaves) {
+TEST(Fault, OutageOfEtcdBesideADeadStoreDelaysNoSave) {
   StoreCluster cluster;
   cluster.kill_store(0);
   cluster.simulation.etcd.kill_all_members();
@@ -65,7 +62,7 @@ TEST(Fault, OutageOfEtcdBesideADeadStoreDelaysOnlyTheFirstSaves) {
   }
   ASSERT_TRUE(cluster.wait_until_saved());
   for (const auto& [frame, latency] : cluster.saved_frames)
-    ASSERT_LT(latency, frame.frame_index < 50 ? 620ms : 220ms) << "frame " << frame.frame_index;
+    ASSERT_LT(latency, 220ms) << "frame " << frame.frame_index;
 }
 
 TEST(Fault, ASealThatFailsOnACutOffStoreIsRetriedOnAnother) {
@@ -157,28 +154,43 @@ TEST(Fault, AllStoresDown) {
   });
 }
 
-testing::AssertionResult verify_after_power_loss(StoreCluster& cluster, size_t restarted_count) {
+/// Returns the open take that was saved just before.
+TakeId cut_power(StoreCluster& cluster) {
   const TakeId take_id = cluster.draw_take_id();
   cluster.run_for(1s);
   cluster.append_range(take_id, 0, 20);
   EXPECT_TRUE(cluster.wait_until_saved());
-  cluster.kill_store(2);
-  for (size_t index = 0; index < restarted_count; ++index) cluster.start_store(index);
-  const Future<> seal = cluster.start_seal(make_description(take_id, 20));
-  cluster.run_for(30s);
-  EXPECT_TRUE(seal.is_ready());
-  return cluster.verify_take(take_id);
+  for (size_t index = 0; index < 3; ++index) cluster.kill_store(index);
+  return take_id;
 }
 
-TEST(Fault, PowerLossOnAllStoresLosesNothingEvenIfOneStaysDown) {
+TEST(Fault, PowerLossOnAllStoresLosesNothingEvenIfOneMustBeReplaced) {
   StoreCluster cluster;
-  EXPECT_TRUE(verify_after_power_loss(cluster, 2));
+  const TakeId take_id = cut_power(cluster);
+  for (const size_t index : {0, 1}) cluster.start_store(index);
+  const Future<> seal = cluster.start_seal(make_description(take_id, 20));
+  cluster.run_for(30s);
+  EXPECT_FALSE(seal.is_ready());
+  cluster.stores[2].disk.wipe_contents();
+  cluster.start_store(2);
+  cluster.run_for(10s);
+  EXPECT_TRUE(seal.is_ready());
+  EXPECT_TRUE(cluster.verify_take(take_id));
 }
 
 TEST(Fault, PowerLossExposesAcknowledgementBeforeSync) {
   StoreCluster cluster;
   for (StoreCluster::Store& store : cluster.stores) store.disk.plant_early_acknowledgement();
-  EXPECT_THAT(verify_after_power_loss(cluster, 3).message(), HasSubstr("is missing"));
+  const TakeId take_id = cut_power(cluster);
+  for (size_t index = 0; index < 3; ++index) cluster.start_store(index);
+  const Future<> seal = cluster.start_seal(make_description(take_id, 20));
+  cluster.run_for(30s);
+  // Their reports in etcd show that the disks have lost synced writes.
+  EXPECT_FALSE(seal.is_ready());
+  cluster.options.accepts_data_loss = true;
+  for (size_t index = 0; index < 3; ++index) cluster.start_store(index);
+  cluster.wait_for(seal);
+  EXPECT_THAT(cluster.verify_take(take_id).message(), HasSubstr("is missing"));
 }
 
 TEST(Fault, SavingAndReadingContinueWithoutEtcdAcrossRestarts) {

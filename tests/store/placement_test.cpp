@@ -116,8 +116,11 @@ TEST(Placement, DiskOfAnotherClusterUnderAStoresIdYieldsAfterALossOfEtcd) {
       cluster.run_for(8s);
     }
     cluster.run_for(1min);
-    EXPECT_FALSE(cluster.get_map()->is_unconfirmed());
     EXPECT_FALSE(cluster.stores[0].service->is_ready());
+    cluster.stores[0].disk.wipe_contents();
+    cluster.start_store(0);
+    cluster.run_for(10s);
+    EXPECT_FALSE(cluster.get_map()->is_unconfirmed());
     cluster.simulation.network.heal_partition(partition_id);
     cluster.run_for(10s);
     EXPECT_TRUE(cluster.verify_takes(take_ids));
@@ -216,15 +219,6 @@ std::vector<TakeId> lose_etcd_and_two_stores(StoreCluster& cluster) {
   cluster.simulation.etcd.lose_all_data();
   cluster.run_for(30s);
   return take_ids;
-}
-
-TEST(Placement, RestartUnderAnUnconfirmedMapBlocksNoTakeWithTwoReplicas) {
-  StoreCluster cluster(6);
-  const std::vector<TakeId> take_ids = lose_etcd_and_two_stores(cluster);
-  ASSERT_TRUE(cluster.get_map()->is_unconfirmed());
-  cluster.start_store(1);
-  cluster.run_for(7s);
-  EXPECT_TRUE(cluster.verify_takes(take_ids));
 }
 
 TEST(Placement, DeadStoreBecomesAbsentWhileTheLeaderKeepsRestarting) {
@@ -378,6 +372,9 @@ void miss_mounts_after_loss_of_etcd(StoreCluster& cluster) {
   cluster.simulation.network.heal_partition(partition_id);
   kill_all_stores(cluster);
   for (size_t index = 0; index < 3; ++index) {
+    // The report of the other disk would show that this one is older.
+    ASSERT_TRUE(cluster.simulation.etcd.get_key_space().commit(
+        {.deletes = {kStoreReportPrefix + cluster.stores[index].id}}));
     cluster.stores[index].disk.restore_image(images[index]);
     cluster.start_store(index);
   }

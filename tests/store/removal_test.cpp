@@ -1,7 +1,5 @@
 // Deletion, retention and user erasure.
 
-#include <gtest/gtest-spi.h>
-
 #include "protocol/mixer_rpc.pb.h"
 #include "store/client/take_state.h"
 #include "store/replica/take_table.h"
@@ -183,90 +181,41 @@ TEST(Removal, QuarantinedFilesAreKeptIfNoPeerHasAnIntactCopyOfAnUnsealedChunk) {
   }
 }
 
-TEST(Removal, RestartOfAPeerKeepsQuarantinedFilesOnlyIfThatPeerWasDamaged) {
-  for (const bool is_peer_damaged : {false, true}) {
-    StoreCluster cluster;
-    cluster.run_for(1min);
-    const auto old_image = cluster.stores[1].disk.copy_image();
-    cluster.record_takes(1);
-    cluster.run_for(2s);
-    cluster.stores[0].disk.quarantine_contents();
-    cluster.run_for(1s);
-    if (is_peer_damaged) cluster.stores[1].disk.restore_image(old_image);
-    for (int restart_count = 0; restart_count < 2; ++restart_count) {
-      cluster.start_store(1);
-      cluster.run_for(20s);
-    }
-    EXPECT_EQ(cluster.stores[0].disk.has_quarantined_files(), is_peer_damaged);
-  }
-}
-
-TEST(Removal, RestartDuringTheRebuildKeepsQuarantinedFilesOnlyIfAPeerWasDamagedOrRemoved) {
-  for (const std::string_view fault : {"none", "damage", "removal"}) {
-    StoreCluster cluster(5);
-    ASSERT_TRUE(cluster.wait_until_settled());
-    cluster.record_takes(10);
-    cluster.stores[0].disk.quarantine_contents();
-    cluster.run_for(3s);
-    cluster.kill_store(0);
-    if (fault == "damage") {
-      cluster.stores[1].disk.wipe_contents();
-      cluster.options.accepts_data_loss = true;
-      cluster.start_store(1);
-      cluster.options.accepts_data_loss = false;
-    } else if (fault == "removal") {
-      ASSERT_TRUE(cluster.wait_for(cluster.get_client().drain_store("store-1")));
-    }
-    cluster.run_for(2min);
-    if (fault == "removal") cluster.kill_store(1);
-    cluster.run_for(30s);
-    ASSERT_EQ(find_store(*cluster.get_map(), "store-1").has_value(), fault != "removal");
-    ASSERT_TRUE(cluster.stores[0].disk.has_quarantined_files());
-    cluster.start_store(0);
-    ASSERT_TRUE(cluster.wait_until_settled());
-    EXPECT_EQ(cluster.stores[0].disk.has_quarantined_files(), fault != "none") << fault;
-  }
-}
-
-/// Store 0 quarantines its files while store 2 is down, and restarts before store 2 has answered.
-bool keeps_quarantine_after_early_restart(bool is_etcd_reachable, bool is_peer_rolled_back) {
+TEST(Removal, QuarantinedFilesAreKeptIfARolledBackPeerHasLostTheOtherCopy) {
   StoreCluster cluster;
-  const auto old_image = cluster.stores[2].disk.copy_image();
-  cluster.record_takes(1);
-  cluster.run_for(1min);
   cluster.kill_store(2);
-  if (!is_etcd_reachable) cluster.simulation.etcd.kill_all_members();
+  cluster.simulation.etcd.kill_all_members();
+  cluster.simulation.network.add_partition({"store-1"}, {"mixer-1", "client"});
+  const auto partition = cluster.simulation.network.add_partition({"store-1"}, {"store-0"});
+  cluster.run_for(2s);
+  const auto old_image = cluster.stores[1].disk.copy_image();
+  cluster.append_range(cluster.draw_take_id(), 0, 20);
+  ASSERT_TRUE(cluster.wait_until_saved());
+  // No node is left that could reveal the rollback.
+  cluster.simulation.network.add_partition({"store-1"}, {"mixer-0"});
+  cluster.kill_store(1);
+  cluster.stores[1].disk.restore_image(old_image);
   cluster.stores[0].disk.quarantine_contents();
-  cluster.run_for(3s);
-  if (is_peer_rolled_back) cluster.stores[2].disk.restore_image(old_image);
-  for (const size_t index : {0, 2}) cluster.start_store(index);
-  if (!is_etcd_reachable) cluster.simulation.etcd.restart_all_members();
-  EXPECT_TRUE(cluster.wait_until_settled());
-  return cluster.stores[0].disk.has_quarantined_files();
+  cluster.simulation.network.heal_partition(partition);
+  for (const size_t index : {1, 2}) cluster.start_store(index);
+  cluster.run_for(1min);
+  ASSERT_TRUE(cluster.stores[0].service->is_ready());
+  EXPECT_TRUE(cluster.stores[0].disk.has_quarantined_files());
 }
 
-TEST(Removal, RestartBeforeEveryPeerHasAnsweredKeepsQuarantinedFilesOnlyIfAPeerWasDamaged) {
-  EXPECT_FALSE(keeps_quarantine_after_early_restart(true, false));
-  EXPECT_TRUE(keeps_quarantine_after_early_restart(true, true));
-}
-
-TEST(Removal, RestartBesideAnUncheckedPeerKeepsQuarantinedFilesOnlyIfThatPeerWasDamaged) {
-  for (const std::string_view fault : {"none", "rollback", "accepted loss"}) {
-    StoreCluster cluster;
-    cluster.run_for(1min);
-    const auto old_image = cluster.stores[1].disk.copy_image();
-    cluster.record_takes(1);
-    cluster.run_for(2s);
-    if (fault == "rollback") cluster.stores[1].disk.restore_image(old_image);
-    cluster.options.accepts_data_loss = fault == "accepted loss";
-    cluster.start_store(1);
-    cluster.options.accepts_data_loss = false;
-    cluster.run_for(500ms);
-    cluster.stores[0].disk.quarantine_contents();
-    cluster.run_for(3s);
-    cluster.start_store(0);
-    ASSERT_TRUE(cluster.wait_until_settled());
-    EXPECT_EQ(cluster.stores[0].disk.has_quarantined_files(), fault != "none") << fault;
+TEST(Removal, RestartKeepsQuarantinedFilesOnlyBeforeTheComparisonWithVerifiedPeers) {
+  for (const size_t restarted_index : {0, 1}) {
+    for (const Duration delay : {1ms, 10000ms}) {
+      StoreCluster cluster(3, 1, {.repair_bytes_per_second = 10e3});
+      cluster.record_takes(30, 200);
+      cluster.run_for(10s);
+      cluster.stores[0].disk.quarantine_contents();
+      cluster.run_for(delay);
+      ASSERT_TRUE(cluster.stores[0].disk.has_quarantined_files());
+      cluster.start_store(restarted_index);
+      ASSERT_TRUE(cluster.wait_until_settled(5min));
+      EXPECT_EQ(cluster.stores[0].disk.has_quarantined_files(), delay == 1ms) << restarted_index;
+    }
   }
 }
 
@@ -284,11 +233,6 @@ TEST(Removal, MetricShowsQuarantinedFilesUntilTheyAreDeleted) {
     ASSERT_NE(metric, metrics.end());
     EXPECT_EQ(metric->value, expected_value);
   }
-}
-
-TEST(Removal, KnownIssueRestartBeforeEtcdOrEveryPeerHasAnsweredKeepsQuarantinedFiles) {
-  const bool has_files = keeps_quarantine_after_early_restart(false, false);
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(has_files) << "SEC-12", "SEC-12");
 }
 
 TEST(Removal, ChangeThatReachesOneReplicaHasAnUnknownOutcome) {

@@ -171,11 +171,11 @@ TEST(Fault, StoreThatReachesOnlyEtcdIsAbsentUntilItsLinksReturn) {
   cluster.start_store(2);
   const auto partition =
       cluster.simulation.network.add_partition({"store-0"}, {"store-1", "store-2", "mixer-0"});
-  const Time start_time = cluster.simulation.world.get_true_time();
-  EXPECT_TRUE(cluster.verify_takes(cluster.record_takes(1)));
-  EXPECT_LT(cluster.simulation.world.get_true_time() - start_time, 30s);
+  cluster.append_range(cluster.draw_take_id(), 0, 20);
+  cluster.run_for(20s);
   EXPECT_EQ(cluster.get_store_state(0), pb::STORE_STATE_ABSENT);
   cluster.simulation.network.heal_partition(partition);
+  EXPECT_TRUE(cluster.wait_until_saved());
   EXPECT_TRUE(cluster.wait_until_settled());
   EXPECT_TRUE(cluster.has_three_copies());
 }

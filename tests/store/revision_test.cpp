@@ -384,12 +384,10 @@ TEST_F(Revision, RevisionWaitsRatherThanDropAChunkOfThePreviousOne) {
   ASSERT_EQ(cluster_.get_store_state(0), pb::STORE_STATE_LOST);
   for (const size_t index : {1, 2}) {
     harness::SimulatedDisk& disk = cluster_.stores[index].disk;
-    harness::SimulatedDisk::Image image = disk.copy_image();
-    for (auto& [disk_key, entry] : image) {
+    for (const auto& [disk_key, entry] : disk.copy_image()) {
       if (entry.blob_sequence != 0 && !parse_disk_key(disk_key)->second.is_manifest())
-        entry.bytes.back() ^= 1;
+        disk.corrupt_blob(disk_key);
     }
-    disk.restore_image(std::move(image));
     cluster_.run_for(10s);
   }
   ASSERT_TRUE(add_frames(1, 20, 30));

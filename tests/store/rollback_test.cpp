@@ -1,7 +1,5 @@
 // Rollbacks of writes that no running mixer has seen, and a loss of etcd during a seal.
 
-#include <gtest/gtest-spi.h>
-
 #include "store/client/take_state.h"
 #include "store/replica/take_table.h"
 #include "tests/store/store_cluster.h"
@@ -18,7 +16,7 @@ bool has_synced_proposal(const StoreCluster::Store& store, TakeId take_id) {
   return state.has_proposal();
 }
 
-/// Store 2 is down, and neither a mixer nor store 0's report has store 0's newest write mark.
+/// Store 2 is down, and neither a mixer nor etcd hears of store 0's newest writes.
 class HiddenRollback : public testing::Test {
  protected:
   HiddenRollback() {
@@ -37,15 +35,14 @@ class HiddenRollback : public testing::Test {
     old_image_ = cluster_.stores[0].disk.copy_image();
   }
 
-  /// Deletes the take on stores 0 and 1, as a writer that dies before it records their marks.
+  /// Deletes the take on stores 0 and 1, as a writer that dies before it learns the outcome.
   void delete_without_confirmation(TakeId take_id) {
     pb::MergeStateRequest request;
     *request.mutable_state() = make_take_message<pb::TakeState>(take_id);
     request.mutable_state()->set_is_deleted(true);
     request.set_group_epoch(get_group(*cluster_.get_map(), take_id.room_id).epoch());
     for (const size_t index : {0, 1})
-      EXPECT_TRUE(
-          cluster_.wait_for(cluster_.call_store<pb::MergeStateResponse>(index, request, 1s)));
+      EXPECT_TRUE(cluster_.wait_for(cluster_.call_store<pb::WriteResponse>(index, request, 1s)));
   }
 
   /// Leaves store 1, which has the only other copy, down.
@@ -55,13 +52,10 @@ class HiddenRollback : public testing::Test {
     cluster_.run_for(6s);
     network_.heal_partition(partition_);
     cluster_.stores[0].disk.restore_image(old_image_);
-    for (const size_t index : {0, 2}) {
-      cluster_.start_store(index);
-      if (clock_offset_ != 0s) cluster_.stores[index].node->process.jump_wall_clock(clock_offset_);
-    }
+    for (const size_t index : {0, 2}) cluster_.start_store(index);
   }
 
-  /// The client cannot show its marks until the stores have had the time to become verified.
+  /// The client, which has seen the writes, cannot reach store 0 for 40 s.
   void roll_back_without_client() {
     const auto partition = network_.add_partition({"client"}, {"store-0"});
     roll_back();
@@ -72,18 +66,16 @@ class HiddenRollback : public testing::Test {
 
   /// Saves positions 20 to 39 on stores 0 and 1 through mixer 0, and has mixer 1 seal the take
   /// after the rollback. Returns the number of member 1's frames in the first revision.
-  uint32_t seal_after_rollback_of_chunk(
-      bool can_mixer_reach_etcd, const std::function<void()>& after_save = [] {}) {
+  uint32_t seal_after_rollback_of_chunk(bool can_mixer_reach_etcd) {
     cluster_.kill_store(2);
     simulator::Network::HostSet hosts = kEtcdHosts;
     hosts.insert("mixer-1");
     partition_ = network_.add_partition({"store-0"}, hosts);
-    if (!can_mixer_reach_etcd) mixer_partition_ = network_.add_partition({"mixer-0"}, kEtcdHosts);
+    if (!can_mixer_reach_etcd) network_.add_partition({"mixer-0"}, kEtcdHosts);
     cluster_.run_for(1s);
     old_image_ = cluster_.stores[0].disk.copy_image();
     cluster_.append_range(take_id_, 20, 40);
     EXPECT_TRUE(cluster_.wait_until_saved(1s));
-    after_save();
     network_.add_partition({"mixer-0"}, {"store-0", "store-1", "store-2"});
     roll_back();
     cluster_.run_for(1min);
@@ -97,9 +89,9 @@ class HiddenRollback : public testing::Test {
     return cluster_.wait_for(client_.get_manifest(take_id_, 1))->stems(0).frame_count();
   }
 
-  /// The client keeps its marks to itself, as if it had died, while etcd loses its data and store 0
+  /// The client is cut off, as if it had died, while etcd loses its data and store 0
   /// its last writes. Returns a new client's read of the take.
-  Result<pb::Manifest> read_after_loss_of_all_marks() {
+  Result<pb::Manifest> read_after_loss_of_etcd_and_client() {
     client_partition_ =
         network_.add_partition({"client"}, {"store-0", "etcd-0", "etcd-1", "etcd-2"});
     cluster_.simulation.etcd.lose_all_data();
@@ -118,6 +110,13 @@ class HiddenRollback : public testing::Test {
     EXPECT_TRUE(cluster_.wait_until_settled());
   }
 
+  /// Brings back store 1 and the client.
+  void expect_read_to_have_waited(const Result<pb::Manifest>& manifest) {
+    EXPECT_TRUE(manifest.has_error(ErrorCode::kUnavailable));
+    network_.heal_partition(client_partition_);
+    expect_reads_to_wait_for_other_copy();
+  }
+
   StoreCluster cluster_;
   StoreClient& client_ = cluster_.get_client();
   simulator::Network& network_ = cluster_.simulation.network;
@@ -129,11 +128,8 @@ class HiddenRollback : public testing::Test {
     return take_id;
   }();
   simulator::Network::PartitionId partition_{};
-  simulator::Network::PartitionId mixer_partition_{};
   simulator::Network::PartitionId client_partition_{};
   harness::SimulatedDisk::Image old_image_;
-  /// Of the stores that roll_back() starts.
-  Duration clock_offset_{};
 };
 
 TEST_F(HiddenRollback, FirstRevisionHasAnUpload) {
@@ -151,198 +147,60 @@ TEST_F(HiddenRollback, FirstRevisionHasTheChunkOfADeadMixer) {
   EXPECT_EQ(seal_after_rollback_of_chunk(true), 40);
 }
 
-TEST_F(HiddenRollback, MixerRecordsItsMarksWhenEtcdReturns) {
-  const auto restore_etcd = [&] {
-    cluster_.run_for(30s);
-    network_.heal_partition(mixer_partition_);
-    cluster_.run_for(10s);
-  };
-  EXPECT_EQ(seal_after_rollback_of_chunk(false, restore_etcd), 40);
+TEST_F(HiddenRollback, FirstRevisionHasAChunkThatWasSavedWithoutEtcd) {
+  EXPECT_EQ(seal_after_rollback_of_chunk(false), 40);
 }
 
-TEST_F(HiddenRollback, MixerRecordsItsMarksAgainAfterALossOfEtcd) {
-  const auto lose_etcd = [&] {
-    cluster_.kill_store(1);
-    cluster_.simulation.etcd.lose_all_data();
-    cluster_.run_for(10s);
-  };
-  EXPECT_EQ(seal_after_rollback_of_chunk(true, lose_etcd), 40);
-}
-
-TEST_F(HiddenRollback, ClientRecordsItsMarksAgainAfterALossOfEtcd) {
+TEST_F(HiddenRollback, DeletedTakeDoesNotReturnAfterALossOfEtcdAndTheClient) {
   seal_take();
   hide_writes();
   ASSERT_TRUE(cluster_.wait_for(client_.delete_take(take_id_)));
-  cluster_.kill_store(1);
-  cluster_.simulation.etcd.lose_all_data();
-  cluster_.run_for(10s);
-  roll_back_without_client();
-  expect_reads_to_wait_for_other_copy();
+  expect_read_to_have_waited(read_after_loss_of_etcd_and_client());
+  EXPECT_TRUE(cluster_.read_take(take_id_).has_error(ErrorCode::kNotFound));
 }
 
-TEST_F(HiddenRollback, PeerRecordsTheMarksThatItHasSeenAfterALossOfEtcd) {
-  seal_take();
+TEST_F(HiddenRollback, RevisionsKeepTheirNumbersAndContentAfterALossOfEtcdAndTheSealer) {
   hide_writes();
-  ASSERT_TRUE(cluster_.wait_for(client_.delete_take(take_id_)));
-  const auto client_partition = network_.add_partition({"client"}, kEtcdHosts);
-  cluster_.run_for(1s);
-  cluster_.simulation.etcd.lose_all_data();
-  cluster_.run_for(10s);
-  roll_back_without_client();
-  network_.heal_partition(client_partition);
-  expect_reads_to_wait_for_other_copy();
-}
-
-TEST_F(HiddenRollback, KnownIssueFirstRevisionLacksAChunkThatWasSavedWithoutEtcd) {
-  const uint32_t frame_count = seal_after_rollback_of_chunk(false);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(frame_count, 40) << "LOSS-7", "LOSS-7");
-}
-
-TEST_F(HiddenRollback, KnownIssueDeletedTakeReturnsAfterALossOfEtcdAndTheClient) {
   seal_take();
-  hide_writes();
-  ASSERT_TRUE(cluster_.wait_for(client_.delete_take(take_id_)));
-  const bool is_readable = static_cast<bool>(read_after_loss_of_all_marks());
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_readable) << "WRONG-1", "WRONG-1");
-}
-
-TEST_F(HiddenRollback, KnownIssueRevisionGoesBackAfterALossOfEtcdAndTheSealer) {
-  seal_take();
-  hide_writes();
-  ASSERT_TRUE(cluster_.upload_range(take_id_, 20, 40));
-  cluster_.run_for(4s);
-  ASSERT_EQ(cluster_.wait_for(client_.get_manifest(take_id_))->revision(), 2);
-  const Result<pb::Manifest> manifest = read_after_loss_of_all_marks();
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(!manifest || manifest->revision() == 2) << "WRONG-2",
-                          "WRONG-2");
-}
-
-TEST_F(HiddenRollback, NumbersOfHiddenRevisionsAreNotReused) {
-  seal_take();
-  const std::string first_manifest =
-      cluster_.wait_for(client_.get_manifest(take_id_))->DebugString();
-  hide_writes();
   for (const uint32_t first_index : {20, 25}) {
     ASSERT_TRUE(cluster_.upload_range(take_id_, first_index, first_index + 5));
     cluster_.run_for(4s);
   }
   ASSERT_EQ(cluster_.wait_for(client_.get_manifest(take_id_))->revision(), 3);
-  ASSERT_TRUE(read_after_loss_of_all_marks());
-  // The floor outlives the processes that raised it.
-  for (const size_t index : {0, 2}) cluster_.start_store(index);
-  cluster_.append_range(take_id_, 30, 40);
-  ASSERT_TRUE(cluster_.wait_until_saved());
+  expect_read_to_have_waited(read_after_loss_of_etcd_and_client());
+  ASSERT_TRUE(cluster_.upload_range(take_id_, 30, 35));
   cluster_.run_for(20s);
-
-  cluster_.start_store(1);
-  network_.heal_partition(client_partition_);
-  ASSERT_TRUE(cluster_.wait_until_settled());
-  cluster_.run_for(20s);
-  EXPECT_TRUE(cluster_.verify_take(take_id_));
-  EXPECT_TRUE(cluster_.has_three_copies());
-  const auto get_manifest = [&](uint32_t revision) {
-    return cluster_.wait_for(client_.get_manifest(take_id_, revision));
-  };
-  EXPECT_EQ(get_manifest(1)->DebugString(), first_manifest);
-  const bool is_hidden_revision_readable = static_cast<bool>(get_manifest(3));
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_hidden_revision_readable) << "WRONG-2", "WRONG-2");
-  for (const uint32_t revision : {2, 3})
-    EXPECT_TRUE(get_manifest(revision).has_error(ErrorCode::kNotFound));
-  EXPECT_EQ(get_manifest(get_manifest(kNewestRevision)->revision() - 1)->stems(0).frame_count(),
-            30);
-  EXPECT_EQ(cluster_.wait_for(client_.get_manifest(cluster_.record_takes(1)[0]))->revision(), 1);
-  ASSERT_TRUE(cluster_.wait_for(client_.erase_user("user-1")));
-  cluster_.run_for(10s);
-  EXPECT_EQ(cluster_.read_take(take_id_)->size(), 30);
-}
-
-TEST_F(HiddenRollback, StoresWithLateClocksDoNotReuseTheNumberOfAHiddenRevision) {
-  seal_take();
-  hide_writes();
-  ASSERT_TRUE(cluster_.upload_range(take_id_, 20, 25));
-  cluster_.run_for(4s);
-  ASSERT_EQ(cluster_.wait_for(client_.get_manifest(take_id_, 2))->stems(0).frame_count(), 25);
-  clock_offset_ = -1h;
-  ASSERT_TRUE(read_after_loss_of_all_marks());
-  cluster_.append_range(take_id_, 30, 40);
-  cluster_.run_for(20s);
-  simulator::Node node(cluster_.simulation, "client-2");
-  const std::unique_ptr<StoreClient> client = create_store_client(node.get_environment());
-  cluster_.run_for(1s);
-  const Result<pb::Manifest> manifest = cluster_.wait_for(client->get_manifest(take_id_, 2));
-  node.process.kill();
-  EXPECT_TRUE(manifest.has_error(ErrorCode::kNotFound));
-}
-
-TEST_F(HiddenRollback, KnownIssueStoresWithLateClocksReuseTheNumberOfAMixersFirstRevision) {
-  hide_writes();
-  seal_take();
-  clock_offset_ = -1h;
-  network_.add_partition({"client"}, kEtcdHosts);
-  cluster_.simulation.etcd.lose_all_data();
-  roll_back();
-  cluster_.append_range(take_id_, 20, 40);
-  ASSERT_TRUE(cluster_.wait_until_saved());
-  seal_take();
-  const Result<pb::Manifest> manifest = cluster_.wait_for(client_.get_manifest(take_id_, 1));
-  EXPECT_NONFATAL_FAILURE(
-      EXPECT_TRUE(!manifest || manifest->stems(0).frame_count() == 20) << "WRONG-2", "WRONG-2");
-}
-
-TEST_F(HiddenRollback, RevisionsOfATakeFromAfterTheFloorCountFromOne) {
-  seal_take();
-  hide_writes();
-  ASSERT_TRUE(read_after_loss_of_all_marks());
-  network_.heal_partition(client_partition_);
-  const TakeId take_id = cluster_.record_takes(1)[0];
-  cluster_.append_range(take_id, 20, 30);
-  cluster_.run_for(20s);
-  EXPECT_EQ(cluster_.wait_for(client_.get_manifest(take_id))->revision(), 2);
-}
-
-TEST_F(HiddenRollback, NumberOfAHiddenFirstRevisionIsNotReused) {
-  hide_writes();
-  seal_take();
-  // The stores seal the take again, because no room record lists it.
-  ASSERT_TRUE(read_after_loss_of_all_marks()->is_recovered());
-  cluster_.append_range(take_id_, 20, 40);
-  ASSERT_TRUE(cluster_.wait_until_saved());
-  seal_take();
-  cluster_.start_store(1);
-  network_.heal_partition(client_partition_);
-  ASSERT_TRUE(cluster_.wait_until_settled());
-  EXPECT_TRUE(cluster_.verify_take(take_id_));
-  EXPECT_TRUE(cluster_.wait_for(client_.get_manifest(take_id_, 1)).has_error(ErrorCode::kNotFound));
-}
-
-TEST_F(HiddenRollback, SealerThatProposedBeforeTheRollbackCannotDecideAfterTheComparison) {
-  hide_writes();
-  const Future<> seal = cluster_.start_seal(make_description(take_id_, 40));
-  ASSERT_TRUE(cluster_.simulation.world.run_until(
-      [&] { return has_synced_proposal(cluster_.stores[0], take_id_); }, 10s));
-  ASSERT_FALSE(cluster_.is_seal_decided(take_id_));
-  auto& key_space = cluster_.simulation.etcd.get_key_space();
-  const std::string key = kSealPrefix + format_take_id(take_id_);
-  const cluster::Transaction delayed_decision{
-      .conditions = {{key, key_space.get_entry(key).revision}}, .deletes = {key}};
-  network_.add_partition({"mixer-0"}, {"store-0", "store-2"});
-  roll_back();
-  ASSERT_TRUE(cluster_.simulation.world.run_until(
-      [&] { return cluster_.stores[0].service->is_ready(); }, 30s));
-  EXPECT_TRUE(key_space.commit(delayed_decision).has_error(ErrorCode::kConflict));
-}
-
-TEST_F(HiddenRollback, RestartsBesideADeadStoreSkipNoNumberWhileEtcdKeepsItsData) {
-  seal_take();
-  cluster_.run_for(2s);
-  cluster_.kill_store(1);
-  for (const Duration duration : {3s, 30s}) {
-    cluster_.start_store(0);
-    cluster_.run_for(duration);
+  for (uint32_t revision = 1; revision <= 4; ++revision) {
+    const Result<pb::Manifest> manifest =
+        cluster_.wait_for(client_.get_manifest(take_id_, revision));
+    ASSERT_TRUE(manifest) << "revision " << revision;
+    EXPECT_EQ(manifest->stems(0).frame_count(), 15 + 5 * revision);
   }
+}
+
+TEST_F(HiddenRollback, ReplacementOfTheOtherCopyIsReportedAndItsFormerDiskRestoresTheFrames) {
+  hide_writes();
   ASSERT_TRUE(cluster_.upload_range(take_id_, 20, 40));
+  roll_back();
+  const auto former_image = cluster_.stores[1].disk.copy_image();
+  cluster_.stores[1].disk.wipe_contents();
+  cluster_.start_store(1);
+  seal_take();
+  ASSERT_TRUE(cluster_.wait_until_settled());
+  double unproven_count = 0;
+  for (size_t index = 0; index < 3; ++index)
+    unproven_count += cluster_.sum_metric(index, "cuckoo_store_unproven_groups");
+  EXPECT_GE(unproven_count, kGroupCount);
+  const Result<pb::Manifest> manifest = cluster_.wait_for(client_.get_manifest(take_id_));
+  EXPECT_EQ(manifest->stems(0).frame_count(), 20);
+  EXPECT_FALSE(manifest->description().participants(0).is_complete());
+
+  cluster_.stores.push_back({"store-3", "rack-3"});
+  cluster_.stores[3].disk.restore_image(former_image);
+  cluster_.start_store(3);
+  ASSERT_TRUE(cluster_.wait_until_settled());
   cluster_.run_for(20s);
-  EXPECT_EQ(cluster_.wait_for(client_.get_manifest(take_id_))->revision(), 2);
+  EXPECT_TRUE(cluster_.verify_take(take_id_));
 }
 
 TEST_F(HiddenRollback, DeletedTakeDoesNotReturn) {
@@ -376,7 +234,7 @@ TEST_F(HiddenRollback, DeletionOfADeadWriterStaysOnceAListingHasShownIt) {
   EXPECT_TRUE(cluster_.read_take(take_id_).has_error(ErrorCode::kNotFound));
 }
 
-TEST_F(HiddenRollback, KnownIssueListingCountsAThirdReplicaThatNeverHadTheDeletedTake) {
+TEST_F(HiddenRollback, DeletionStaysOnceAListingWithAReplicaThatMissedTheSealHasShownIt) {
   const auto partition =
       network_.add_partition({"store-2"}, {"store-0", "store-1", "mixer-0", "mixer-1"});
   seal_take();
@@ -390,8 +248,8 @@ TEST_F(HiddenRollback, KnownIssueListingCountsAThirdReplicaThatNeverHadTheDelete
   network_.heal_partition(partition);
   roll_back();
   cluster_.run_for(40s);
-  const bool is_readable = static_cast<bool>(cluster_.read_take(take_id_));
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_readable) << "WRONG-97", "WRONG-97");
+  expect_reads_to_wait_for_other_copy();
+  EXPECT_TRUE(cluster_.read_take(take_id_).has_error(ErrorCode::kNotFound));
 }
 
 TEST_F(HiddenRollback, DeletedTakeDoesNotReturnAfterALossOfEtcd) {
@@ -405,15 +263,10 @@ TEST_F(HiddenRollback, DeletedTakeDoesNotReturnAfterALossOfEtcd) {
   EXPECT_TRUE(cluster_.read_take(take_id_).has_error(ErrorCode::kNotFound));
 }
 
-TEST_F(HiddenRollback, DeletionNeedsTheThirdReplicaOrEtcd) {
+TEST_F(HiddenRollback, DeletionNeedsNeitherTheThirdReplicaNorEtcd) {
   seal_take();
   cluster_.simulation.etcd.kill_all_members();
   cluster_.kill_store(2);
-  EXPECT_TRUE(
-      cluster_.wait_for(client_.delete_take(take_id_)).has_error(ErrorCode::kUnknownOutcome));
-  cluster_.start_store(2);
-  cluster_.stores[2].disk.set_sync_delay(500ms);
-  cluster_.run_for(3s);
   EXPECT_TRUE(cluster_.wait_for(client_.delete_take(take_id_)));
 }
 
@@ -447,35 +300,16 @@ TEST_F(HiddenRollback, RevisionThatWasReadBeforeItsSealEndedDoesNotGoBack) {
   ASSERT_TRUE(cluster_.is_seal_decided(take_id_));
   // Some reads fall between the stores' comparison and their sweep of the revision keys.
   std::vector<Future<Result<pb::Manifest>>> reads;
-  for (; reads.size() < 300; cluster_.run_for(100ms))
+  for (; reads.size() < 300; cluster_.run_for(100ms)) {
+    if (reads.size() == 200) cluster_.start_store(1);
     reads.push_back(client_.get_manifest(take_id_));
+  }
   std::set<uint32_t> revisions;
   for (const auto& read : reads) {
     if (const Result<pb::Manifest> manifest = cluster_.wait_for(read))
       revisions.insert(manifest->revision());
   }
   EXPECT_EQ(revisions, std::set<uint32_t>{2});
-}
-
-TEST_F(HiddenRollback, MarkThatArrivesAfterTheComparisonWithdrawsTheTrust) {
-  // Otherwise etcd has the mark before the comparison.
-  network_.add_partition({"mixer-1"}, kEtcdHosts);
-  cluster_.kill_store(2);
-  partition_ = network_.add_partition({"store-0"}, {"mixer-0", "etcd-0", "etcd-1", "etcd-2"});
-  cluster_.run_for(1s);
-  old_image_ = cluster_.stores[0].disk.copy_image();
-  cluster_.append_range(take_id_, 20, 40, 1);
-  ASSERT_TRUE(cluster_.wait_until_saved());
-  const auto witness_partition = network_.add_partition({"store-0"}, {"mixer-1"});
-  roll_back();
-  cluster_.run_for(40s);
-  network_.heal_partition(witness_partition);
-  cluster_.run_for(10s);
-  const Future<> seal = cluster_.start_seal(make_description(take_id_, 40));
-  cluster_.run_for(10s);
-  expect_reads_to_wait_for_other_copy();
-  cluster_.wait_for(seal);
-  EXPECT_EQ(cluster_.wait_for(client_.get_manifest(take_id_, 1))->stems(0).frame_count(), 40);
 }
 
 TEST(EtcdLoss, RevisionThatWonBeforeTheLossKeepsItsContent) {
@@ -566,20 +400,18 @@ void expect_fixed_revision_after_two_losses(bool is_restarted) {
       cluster.simulation.etcd.restart_all_members();
     }
     cluster.run_for(1min);
-    // A restart could hide a later winner, so the stores then skip the number 2.
-    const auto manifest = cluster.wait_for(
-        cluster.get_client().get_manifest(take_id, is_restarted ? kNewestRevision : 2));
-    ASSERT_TRUE(manifest) << manifest.error().message;
+    const auto manifest = cluster.wait_for(cluster.get_client().get_manifest(take_id, 2));
+    // A restarted store waits for store 1.
+    ASSERT_EQ(manifest.has_error(ErrorCode::kUnavailable), is_restarted);
     network.heal_partition(peer_partition);
     cluster.start_store(1);
     cluster.run_for(30s);
-    EXPECT_EQ(cluster.wait_for(cluster.get_client().get_manifest(take_id, manifest->revision()))
-                  ->stems(0)
-                  .frame_count(),
-              manifest->stems(0).frame_count());
-    EXPECT_EQ(cluster.wait_for(cluster.get_client().get_manifest(take_id, 2))
-                  .has_error(ErrorCode::kNotFound),
-              is_restarted);
+    EXPECT_EQ(
+        cluster.wait_for(cluster.get_client().get_manifest(take_id, 2))->stems(0).frame_count(),
+        30);
+    if (!is_restarted) {
+      EXPECT_EQ(manifest->stems(0).frame_count(), 30);
+    }
     EXPECT_TRUE(cluster.verify_take(take_id));
   }
 }
@@ -592,7 +424,7 @@ TEST(EtcdLoss, NumberThatWonBetweenTwoLossesIsNotReusedAfterARestart) {
   expect_fixed_revision_after_two_losses(true);
 }
 
-bool is_first_revision_at_floor_announced(bool is_sealed_by_mixer) {
+TEST(EtcdLoss, RecoveredFirstRevisionIsNumberOneAndNotAnnouncedAsRevised) {
   StoreCluster cluster;
   const TakeId take_id = cluster.draw_take_id();
   cluster.append_range(take_id, 0, 20);
@@ -600,23 +432,15 @@ bool is_first_revision_at_floor_announced(bool is_sealed_by_mixer) {
   cluster.kill_store(2);
   cluster.simulation.etcd.lose_all_data();
   cluster.start_store(0);
-  if (is_sealed_by_mixer) cluster.start_seal(make_description(take_id, 20));
-  EXPECT_TRUE(
-      cluster.simulation.world.run_until([&] { return cluster.is_seal_decided(take_id); }, 2min));
+  const auto is_decided = [&] { return cluster.is_seal_decided(take_id); };
+  ASSERT_FALSE(cluster.simulation.world.run_until(is_decided, 2min));
+  cluster.start_store(2);
+  ASSERT_TRUE(cluster.simulation.world.run_until(is_decided, 2min));
   auto& key_space = cluster.simulation.etcd.get_key_space();
   pb::TakeState state;
   state.ParseFromString(key_space.get_entry(kSealPrefix + format_take_id(take_id)).value);
-  EXPECT_GT(state.revision(), 1);
-  return key_space.get_entry(cluster::get_revision_key(take_id, state.revision())).revision != 0;
-}
-
-TEST(EtcdLoss, MixersFirstRevisionAtTheFloorIsNotAnnouncedAsRevised) {
-  EXPECT_FALSE(is_first_revision_at_floor_announced(true));
-}
-
-TEST(EtcdLoss, KnownIssueRecoveredFirstRevisionAtTheFloorIsAnnouncedAsRevised) {
-  const bool is_announced = is_first_revision_at_floor_announced(false);
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_announced) << "WRONG-95", "WRONG-95");
+  EXPECT_EQ(state.revision(), 1);
+  EXPECT_EQ(key_space.get_entry(cluster::get_revision_key(take_id, 1)).revision, 0);
 }
 
 TEST(EtcdLoss, SealKeyHasNoUserHash) {

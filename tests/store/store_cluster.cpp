@@ -266,6 +266,14 @@ bool StoreCluster::is_seal_decided(TakeId take_id) {
          state.manifest_id() != 0;
 }
 
+double StoreCluster::sum_metric(size_t index, std::string_view name) {
+  Metrics metrics;
+  stores.at(index).service->collect_metrics(metrics);
+  double sum = 0;
+  for (const Metric& metric : metrics) sum += metric.name == name ? metric.value : 0;
+  return sum;
+}
+
 MapPointer StoreCluster::get_map() {
   return parse_placement_map(simulation.etcd.get_key_space().get_entry(kPlacementKey).value);
 }

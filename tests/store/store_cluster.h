@@ -107,6 +107,8 @@ class StoreCluster {
   testing::AssertionResult has_three_copies();
   /// The take's key in etcd has a winner.
   bool is_seal_decided(TakeId take_id);
+  /// Of the running store's samples with this name.
+  double sum_metric(size_t index, std::string_view name);
   MapPointer get_map();
   pb::StoreState get_store_state(size_t index);
 

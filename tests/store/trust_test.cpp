@@ -1,10 +1,8 @@
 // When a restarted, rolled-back, empty or silent store counts in a quorum.
 
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
-#include "store/replica/request_gate.h"
-#include "store/replica/take_table.h"
+#include "store/client/replica.pb.h"
 #include "tests/store/store_cluster.h"
 
 namespace cuckoo::store {
@@ -99,20 +97,6 @@ TEST(Trust, RolledBackStoreAnswersNoReadWithAPeerThatMissedTheDeletion) {
   EXPECT_TRUE(cluster.read_take(take_id).has_error(ErrorCode::kNotFound));
 }
 
-TEST(Trust, RestartWithAPeerGoneForGoodWaitsUntilItIsAbsentOrWithoutMixersUntilItIsLost) {
-  for (const bool has_mixers : {true, false}) {
-    StoreCluster cluster;
-    const TakeId take_id = cluster.record_takes(1)[0];
-    cluster.kill_store(2);
-    if (!has_mixers) cluster.simulation.network.add_partition({"mixer-0", "mixer-1"}, {"store-0"});
-    cluster.start_store(0);
-    cluster.run_for(has_mixers ? 5s : 4min);
-    EXPECT_TRUE(cluster.read_take(take_id).has_error(ErrorCode::kUnavailable));
-    cluster.run_for(has_mixers ? 15s : 70s);
-    EXPECT_TRUE(cluster.verify_take(take_id));
-  }
-}
-
 TEST(Trust, NeitherATimerNorADrainWritesOffASecondReplica) {
   StoreCluster cluster(5);
   ASSERT_TRUE(cluster.wait_until_settled());
@@ -134,7 +118,8 @@ TEST(Trust, NeitherATimerNorADrainWritesOffASecondReplica) {
   EXPECT_THAT(drain.error().message, testing::HasSubstr("store-0 is already lost"));
   cluster.run_for(30s);
   EXPECT_FALSE(seal.is_ready());
-  cluster.start_store(1);
+  cluster.stores[0].disk.wipe_contents();
+  for (const size_t index : {0, 1}) cluster.start_store(index);
   cluster.wait_for(seal);
   EXPECT_TRUE(cluster.verify_take(take_id));
 }
@@ -194,10 +179,10 @@ TEST(Trust, OperatorCanRebuildFromTheLastReplica) {
   cluster.start_store(1);
   cluster.run_for(6min);
   EXPECT_TRUE(cluster.read_take(take_ids[0]).has_error(ErrorCode::kUnavailable));
-  start_accepting_data_loss(cluster, 1);
+  cluster.stores[0].disk.wipe_contents();
+  for (const size_t index : {0, 1}) start_accepting_data_loss(cluster, index);
   cluster.run_for(7s);
   EXPECT_TRUE(cluster.verify_takes(take_ids));
-  cluster.add_store("");
   ASSERT_TRUE(cluster.wait_until_settled());
   EXPECT_TRUE(cluster.has_three_copies());
 }
@@ -247,7 +232,7 @@ TEST(Trust, WipedStoreCountsInExactlyTheGroupsThatItHasCompared) {
   EXPECT_GT(read_count, 0);
 }
 
-TEST(Trust, FrozenStoreThatWasReplacedUnderItsIdIsDamagedWhenItResumes) {
+TEST(Trust, FrozenStoreThatWasReplacedUnderItsIdIsNotVerifiedWhenItResumes) {
   StoreCluster cluster;
   const TakeId take_id = cluster.record_takes(1)[0];
   cluster.run_for(1s);
@@ -329,26 +314,7 @@ TEST(Trust, StoreThatResumesAtItsReplacementsAddressGivesNoOldAnswer) {
   EXPECT_FALSE(read_from_resumed_store(false, false));
 }
 
-TEST(Trust, MarkOfAnOldDiskDoesNotDamageItsSuccessorAfterARestart) {
-  for (const bool is_shown_during_comparison : {false, true}) {
-    StoreCluster cluster;
-    const TakeId take_id = cluster.record_takes(1)[0];
-    const auto partition = cluster.simulation.network.add_partition({"mixer-1"}, {"store-0"});
-    cluster.kill_store(0);
-    cluster.stores[0].disk.wipe_contents();
-    for (int start_count = 0; start_count < 2; ++start_count) {
-      cluster.start_store(0);
-      cluster.run_for(20s);
-    }
-    cluster.kill_store(2);
-    if (is_shown_during_comparison) cluster.start_store(0);
-    cluster.simulation.network.heal_partition(partition);
-    cluster.run_for(30s);
-    EXPECT_TRUE(cluster.verify_take(take_id));
-  }
-}
-
-TEST(Trust, RebuiltStoreIsDamagedByTheMarkOfItsReplacement) {
+TEST(Trust, RebuiltStoreLearnsOfItsReplacementFromAPeer) {
   StoreCluster cluster;
   cluster.record_takes(1);
   cluster.kill_store(2);
@@ -367,7 +333,7 @@ TEST(Trust, RebuiltStoreIsDamagedByTheMarkOfItsReplacement) {
   EXPECT_FALSE(cluster.stores[2].service->is_ready());
 }
 
-TEST(Trust, StoreOnTheBackupOfARebuiltPeerIsDamaged) {
+TEST(Trust, StoreOnTheBackupOfARebuiltPeerWaitsForBothPeers) {
   StoreCluster cluster;
   cluster.kill_store(2);
   cluster.run_for(20s);
@@ -391,7 +357,7 @@ TEST(Trust, StoreOnTheBackupOfARebuiltPeerIsDamaged) {
   EXPECT_TRUE(cluster.verify_take(take_id));
 }
 
-TEST(Trust, DiskFromBeforeTheStoreJoinedTheMapIsDamaged) {
+TEST(Trust, DiskFromBeforeTheStoreJoinedTheMapWaitsForBothPeers) {
   StoreCluster cluster(2);
   const auto old_image = cluster.stores[0].disk.copy_image();
   cluster.add_store("rack-2");
@@ -417,21 +383,6 @@ TEST(Trust, MetricFollowsTheTrustWhileEtcdIsDown) {
             double{pb::TRUST_EMPTY});
 }
 
-TEST(Trust, RequestGateReopensWithoutEtcdWhileHeldPollsTimeOut) {
-  simulator::Simulation simulation;
-  simulator::Node node(simulation, "store-0");
-  RequestGate gate(node.process);
-  gate.set_check([] { return make_ready_future<Status>(Error{ErrorCode::kUnavailable, "down"}); });
-  ASSERT_TRUE(gate.admit_request());
-  simulation.world.run_for(3s);
-  // A poll's timeout, plus the interval to the next one.
-  for (const bool is_admitted : {false, false, true, true}) {
-    EXPECT_EQ(gate.admit_request(), is_admitted);
-    simulation.world.run_for(1400ms);
-  }
-  node.process.kill();
-}
-
 TEST(Trust, ReaderWithAnOldMapLearnsOfAReplacementFromAnotherReplica) {
   EXPECT_FALSE(read_from_resumed_store(false, false, false));
 }
@@ -441,7 +392,7 @@ TEST(Trust, ReplicaWithAnOldMapRevealsAReplacementThatItHasPolled) {
   EXPECT_FALSE(read_from_resumed_store(false, true, false, false));
 }
 
-TEST(Trust, KnownIssueReplacedStoreGivesAnOldAnswerIfNoReachableNodeKnowsOfTheReplacement) {
+TEST(Trust, ReplacementOnACopiedDiskAcknowledgesNothingUntilBothPeersKnowOfIt) {
   StoreCluster cluster;
   simulator::Network& network = cluster.simulation.network;
   const TakeId take_id = cluster.record_takes(1)[0];
@@ -452,12 +403,12 @@ TEST(Trust, KnownIssueReplacedStoreGivesAnOldAnswerIfNoReachableNodeKnowsOfTheRe
                         {"store-0", "client", "etcd-0", "etcd-1", "etcd-2"});
   network.add_partition({"store-2"}, {"store-1"});
   cluster.stores[2].node->process.pause();
-  // An empty disk would need store 1 for its rebuild.
   cluster.stores.push_back({"store-2", "rack-2", "store-2"});
   cluster.stores[3].disk.restore_image(cluster.stores[2].disk.copy_image());
   cluster.start_store(3);
   cluster.run_for(40s);
-  EXPECT_TRUE(cluster.wait_for(cluster.get_client().delete_take(take_id)));
+  const bool is_deleted =
+      static_cast<bool>(cluster.wait_for(cluster.get_client().delete_take(take_id)));
   network.add_partition({"store-2"}, {"client", "mixer-0", "mixer-1"});
   for (const size_t index : {0, 3}) cluster.kill_store(index);
   cluster.simulation.etcd.kill_all_members();
@@ -465,49 +416,157 @@ TEST(Trust, KnownIssueReplacedStoreGivesAnOldAnswerIfNoReachableNodeKnowsOfTheRe
   cluster.stores[2].node->process.resume();
   const bool is_readable = static_cast<bool>(cluster.wait_for(client->get_manifest(take_id)));
   node.process.kill();
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_readable) << "WRONG-44", "WRONG-44");
+  EXPECT_FALSE(is_deleted);
+  EXPECT_TRUE(is_readable);
 }
 
-TEST(Trust, RestartJustAfterAStoresDeathMakesTakesUnavailableForUnder15Seconds) {
-  // Store 0 maintains the placement map.
-  for (const auto& [dead_index, restarted_index] : {std::pair(2, 0), {0, 1}, {0, 2}}) {
+TEST(Trust, AcknowledgementOfAReplacedProcessDoesNotCount) {
+  StoreCluster cluster;
+  simulator::Network& network = cluster.simulation.network;
+  const TakeId take_id = cluster.record_takes(1)[0];
+  const auto isolation = cluster.isolate_store(2);
+  cluster.run_for(10ms);
+  cluster.stores[2].node->process.pause();
+  cluster.run_for(11s);
+  network.heal_partition(isolation);
+  cluster.stores.push_back({"store-2", "rack-2", "store-2"});
+  cluster.start_store(3);
+  cluster.run_for(10s);
+  cluster.kill_store(3);
+  network.add_partition({"store-2"}, {"store-0", "store-1", "etcd-0", "etcd-1", "etcd-2"});
+  network.add_partition({"mixer-0", "client"}, {"store-1"});
+  cluster.stores[2].node->transport.start_listening();
+  cluster.stores[2].node->process.resume();
+  cluster.run_for(3s);
+  ASSERT_TRUE(cluster.stores[2].service->is_ready());
+  cluster.append_range(take_id, 20, 30);
+  EXPECT_FALSE(cluster.wait_until_saved(20s));
+  EXPECT_FALSE(cluster.upload_range(take_id, 30, 40));
+}
+
+TEST(Trust, PeersRememberAReplacementThroughTheirRestarts) {
+  StoreCluster cluster;
+  simulator::Network& network = cluster.simulation.network;
+  const auto isolation = cluster.isolate_store(2);
+  cluster.run_for(10ms);
+  cluster.stores[2].node->process.pause();
+  cluster.run_for(11s);
+  network.heal_partition(isolation);
+  cluster.stores.push_back({"store-2", "rack-2", "store-2"});
+  cluster.start_store(3);
+  cluster.run_for(10s);
+  cluster.kill_store(3);
+  cluster.simulation.etcd.kill_all_members();
+  for (const size_t index : {0, 1}) cluster.start_store(index);
+  cluster.stores[2].node->transport.start_listening();
+  cluster.stores[2].node->process.resume();
+  cluster.run_for(3s);
+  const auto poll = cluster.call_store<pb::PollChangesResponse>(2, pb::PollChangesRequest(), 1s);
+  EXPECT_NE(cluster.wait_for(poll)->trust(), pb::TRUST_VERIFIED);
+}
+
+/// By node id, of the stores that a group waits for.
+std::map<std::string, uint32_t> get_waiting_group_counts(StoreCluster& cluster) {
+  std::map<std::string, uint32_t> counts;
+  const auto statuses = cluster.wait_for(cluster.get_client().get_store_statuses());
+  for (const pb::StoreStatus& status : *statuses) {
+    if (status.waiting_group_count() != 0) counts[status.node_id()] = status.waiting_group_count();
+  }
+  return counts;
+}
+
+TEST(Trust, RestartBesideADeadStoreWaitsUntilItReturnsOrIsReplaced) {
+  for (const bool is_replaced : {false, true}) {
     StoreCluster cluster;
     const TakeId take_id = cluster.record_takes(1)[0];
-    cluster.run_for(2s);
-    cluster.kill_store(dead_index);
-    cluster.start_store(restarted_index);
-    cluster.run_for(13900ms);
-    EXPECT_FALSE(cluster.stores[restarted_index].service->is_ready());
-    cluster.run_for(1s);
-    const Future<Result<pb::Manifest>> read = cluster.get_client().get_manifest(take_id);
-    cluster.run_for(100ms);
-    EXPECT_TRUE(read.is_ready() && cluster.wait_for(read)) << "dead_index " << dead_index;
-  }
-}
-
-TEST(Trust, KnownIssueRestartBesideADeadStoreMakesTakesUnavailable) {
-  StoreCluster cluster;
-  const TakeId take_id = cluster.record_takes(1)[0];
-  cluster.kill_store(2);
-  cluster.start_store(0);
-  cluster.run_for(6s);
-  const bool is_readable = static_cast<bool>(cluster.read_take(take_id));
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_readable) << "HANG-23", "HANG-23");
-}
-
-TEST(Trust, LeaderRestartDoesNotResetTheWaitWithoutMixers) {
-  StoreCluster cluster;
-  const TakeId take_id = cluster.record_takes(1)[0];
-  cluster.kill_store(2);
-  cluster.simulation.network.add_partition({"mixer-0", "mixer-1"}, {"store-0"});
-  for (const Duration duration : {60s, 270s}) {
+    cluster.kill_store(2);
+    cluster.run_for(5s);
+    EXPECT_TRUE(get_waiting_group_counts(cluster).empty());
     cluster.start_store(0);
-    cluster.run_for(duration);
+    cluster.append_range(take_id, 20, 30);
+    cluster.run_for(7min);
+    ASSERT_EQ(cluster.get_store_state(2), pb::STORE_STATE_LOST);
+    EXPECT_TRUE(cluster.read_take(take_id).has_error(ErrorCode::kUnavailable));
+    EXPECT_FALSE(cluster.wait_until_saved(1s));
+    EXPECT_THAT(get_waiting_group_counts(cluster),
+                testing::ElementsAre(testing::Pair("store-2", kGroupCount)));
+    Metrics metrics;
+    cluster.stores[1].service->collect_metrics(metrics);
+    const auto metric = std::ranges::find(metrics, "cuckoo_store_waiting_groups", &Metric::name);
+    ASSERT_NE(metric, metrics.end());
+    EXPECT_EQ(metric->labels.at("awaited_store"), "store-2");
+
+    if (is_replaced) cluster.stores[2].disk.wipe_contents();
+    cluster.start_store(2);
+    EXPECT_TRUE(cluster.wait_until_saved(3s));
+    ASSERT_TRUE(cluster.wait_until_settled());
+    cluster.run_for(10s);
+    EXPECT_TRUE(cluster.verify_take(take_id));
+    EXPECT_TRUE(get_waiting_group_counts(cluster).empty());
+    // Nothing proves that store 0's disk is not an older one.
+    EXPECT_EQ(cluster.sum_metric(0, "cuckoo_store_unproven_groups") +
+                      cluster.sum_metric(2, "cuckoo_store_unproven_groups") !=
+                  0,
+              is_replaced);
   }
-  EXPECT_TRUE(cluster.verify_take(take_id));
 }
 
-TEST(Trust, ProcessWithTheSameIdThatAcknowledgesNothingLeavesTheStoreIntact) {
+TEST(Trust, WritersOfferNewRoomsOnlyTheGroupsThatDoNotWait) {
+  StoreCluster cluster(4);
+  ASSERT_TRUE(cluster.wait_until_settled());
+  const MapPointer map = cluster.get_map();
+  GroupSet shared_groups;
+  for (uint32_t index = 0; index < kGroupCount; ++index) {
+    const auto replicas = get_replicas(map->groups(index));
+    shared_groups[index] = std::ranges::count(replicas, 2) == 0;
+  }
+  // Their acknowledgements count after 2 s, but they are not verified in their common groups.
+  for (const size_t index : {0, 1}) cluster.start_store(index);
+  cluster.run_for(2s);
+  cluster.kill_store(3);
+  for (const Duration duration : {4s, 60s}) {
+    cluster.run_for(duration);
+    EXPECT_EQ(cluster.get_writer().get_unusable_groups(), shared_groups);
+    EXPECT_EQ(cluster.get_writer().get_refusal_reason(), "");
+  }
+  cluster.start_store(3);
+  ASSERT_TRUE(cluster.wait_until_settled());
+  EXPECT_TRUE(cluster.get_writer().get_unusable_groups().none());
+}
+
+TEST(Trust, EmptyReplacementBesideADiskThatIsKnownToBeOlderWaitsForAnOperator) {
+  for (const bool is_former_disk_found : {true, false}) {
+    StoreCluster cluster;
+    const auto old_image = cluster.stores[0].disk.copy_image();
+    const TakeId take_id = save_on_first_two_stores(cluster);
+    cluster.run_for(2s);
+    for (const size_t index : {0, 1}) cluster.kill_store(index);
+    const auto former_image = cluster.stores[1].disk.copy_image();
+    cluster.stores[0].disk.restore_image(old_image);
+    cluster.stores[1].disk.wipe_contents();
+    for (size_t index = 0; index < 3; ++index) cluster.start_store(index);
+    pb::TakeDescription description = make_description(take_id, 20);
+    description.mutable_participants(0)->set_is_complete(true);
+    const Future<> seal = cluster.start_seal(description);
+    cluster.run_for(1min);
+    EXPECT_FALSE(seal.is_ready());
+    EXPECT_THAT(get_waiting_group_counts(cluster),
+                testing::ElementsAre(testing::Key("store-0"), testing::Key("store-1")));
+
+    if (is_former_disk_found) {
+      cluster.stores[1].disk.restore_image(former_image);
+      cluster.start_store(1);
+    } else {
+      start_accepting_data_loss(cluster, 1);
+    }
+    cluster.wait_for(seal);
+    const auto manifest = cluster.wait_for(cluster.get_client().get_manifest(take_id));
+    EXPECT_EQ(manifest->lost_ranges().empty(), is_former_disk_found);
+    EXPECT_EQ(manifest->description().participants(0).is_complete(), is_former_disk_found);
+  }
+}
+
+TEST(Trust, SecondProcessWithTheSameIdCountsAsARestart) {
   StoreCluster cluster;
   const TakeId take_id = cluster.record_takes(1)[0];
   cluster.run_for(1s);
@@ -517,87 +576,10 @@ TEST(Trust, ProcessWithTheSameIdThatAcknowledgesNothingLeavesTheStoreIntact) {
   cluster.run_for(4s);
   cluster.kill_store(3);
   cluster.run_for(40s);
-  EXPECT_TRUE(cluster.verify_take(take_id));
-}
-
-TEST(Trust, StartOnAnEmptyDiskHidesNoRollbackFromMixersOrEtcd) {
-  for (const bool is_mixer_witness : {true, false}) {
-    StoreCluster cluster;
-    const auto old_image = cluster.stores[0].disk.copy_image();
-    save_on_first_two_stores(cluster);
-    cluster.run_for(2s);
-    cluster.kill_store(1);
-    cluster.stores[0].disk.wipe_contents();
-    cluster.start_store(0);
-    cluster.run_for(4s);
-    cluster.kill_store(0);
-    cluster.stores[0].host = "store-3";
-    if (is_mixer_witness) {
-      ASSERT_TRUE(cluster.simulation.etcd.get_key_space().commit(
-          {.deletes = {kStoreReportPrefix + "store-0"}}));
-    } else {
-      cluster.simulation.network.add_partition({"mixer-0", "mixer-1"}, {"store-3"});
-    }
-    cluster.stores[0].disk.restore_image(old_image);
-    for (const size_t index : {0, 2}) cluster.start_store(index);
-    cluster.run_for(6min);
-    EXPECT_FALSE(cluster.stores[0].service->is_ready());
-  }
-}
-
-TEST(Trust, MarkOfAnUploadDoesNotOutliveTheRebuildOfItsDisk) {
-  StoreCluster cluster;
-  const TakeId take_id = cluster.record_takes(1)[0];
-  cluster.kill_store(2);
-  ASSERT_TRUE(cluster.upload_range(take_id, 20, 30));
+  EXPECT_TRUE(cluster.read_take(take_id).has_error(ErrorCode::kUnavailable));
   cluster.start_store(2);
-  cluster.run_for(8s);
-  cluster.stores[0].disk.wipe_contents();
-  cluster.start_store(0);
-  cluster.run_for(10s);
-  cluster.kill_store(2);
-  cluster.start_store(0);
-  cluster.run_for(25s);
+  cluster.run_for(7s);
   EXPECT_TRUE(cluster.verify_take(take_id));
-}
-
-/// Removes store 3 from the map while etcd has its marks, and starts it on an empty disk.
-void replace_removed_store(StoreCluster& cluster) {
-  ASSERT_TRUE(cluster.wait_until_settled());
-  cluster.kill_store(0);
-  cluster.record_takes(10);
-  cluster.start_store(0);
-  ASSERT_TRUE(cluster.wait_for(cluster.get_client().drain_store("store-3")));
-  ASSERT_TRUE(cluster.wait_until_settled());
-  cluster.kill_store(3);
-  cluster.stores[3].disk.wipe_contents();
-  cluster.run_for(25s);
-  ASSERT_FALSE(find_store(*cluster.get_map(), "store-3"));
-  cluster.start_store(3);
-}
-
-TEST(Trust, MarksOfARemovedStoreDoNotDamageASuccessorThatRestartsAsItJoins) {
-  StoreCluster cluster(4);
-  ASSERT_NO_FATAL_FAILURE(replace_removed_store(cluster));
-  ASSERT_TRUE(cluster.simulation.world.run_until(
-      [&] { return find_store(*cluster.get_map(), "store-3").has_value(); }, 1min));
-  cluster.start_store(3);
-  cluster.run_for(2s);
-  const auto read_incarnation = [&] {
-    return cluster.wait_for(read_placement_snapshot(cluster.stores[0].node->key_value_store))
-        ->reports.at("store-3")
-        .incarnation();
-  };
-  const uint64_t incarnation = read_incarnation();
-  cluster.run_for(30s);
-  EXPECT_EQ(read_incarnation(), incarnation);
-  // Each incarnation leaves a write mark, and a store that finds itself damaged starts another.
-  EXPECT_EQ(std::ranges::count_if(cluster.stores[3].disk.copy_image(),
-                                  [](const auto& entry) {
-                                    return entry.first.starts_with(kIdentityKey) &&
-                                           entry.first != kIdentityKey;
-                                  }),
-            2);
 }
 
 TEST(Trust, RebuildOfOpenTakesEndsDuringUpdatesOfTheMapThatMoveNoGroup) {
@@ -631,17 +613,6 @@ TEST(Trust, LongRebuildDoesNotKeepUpdatingThePlacementMap) {
     if (second >= 30) versions.insert(cluster.get_map()->version());
   }
   EXPECT_EQ(versions.size(), 1);
-}
-
-TEST(Trust, MarksOfARemovedStoreDoNotDamageItsSuccessor) {
-  StoreCluster cluster(4);
-  ASSERT_NO_FATAL_FAILURE(replace_removed_store(cluster));
-  cluster.run_for(15s);
-  // A store that finds itself damaged starts another incarnation.
-  const auto snapshot =
-      cluster.wait_for(read_placement_snapshot(cluster.stores[0].node->key_value_store));
-  EXPECT_EQ(snapshot->reports.at("store-3").incarnation(),
-            snapshot->map->stores(*find_store(*snapshot->map, "store-3")).first_incarnation());
 }
 
 TEST(Trust, NewStoresThatRestartBeforeTheyLearnTheFirstMapNeedNoOperator) {

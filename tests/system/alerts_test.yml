@@ -35,7 +35,10 @@ tests:
       - { series: 'cuckoo_mixer_shed_frames_total', values: 0x180 1+1x180 }
       - { series: 'cuckoo_mixer_oldest_unfinished_take_seconds', values: 25x180 35+10x180 }
       - { series: 'cuckoo_store_slow', values: 0x180 1x180 }
-      - { series: 'cuckoo_store_trust', values: 2x180 1x180 }
+      - { series: 'cuckoo_store_trust', values: 2x180 0x180 }
+      - { series: 'cuckoo_store_waiting_groups{instance="a",awaited_store="store-2"}', values: _x100 256x3 stale _x75 256x180 }
+      - { series: 'cuckoo_store_waiting_groups{instance="b",awaited_store="store-2"}', values: _x180 256x180 }
+      - { series: 'cuckoo_store_unproven_groups', values: 0x180 256x180 }
       - { series: 'cuckoo_store_incomplete_takes', values: 0x361 }
       - { series: 'cuckoo_store_corrupt_blobs_total', values: 0x180 1x180 }
       - { series: 'cuckoo_store_quarantined', values: 1x60 0x119 1x180 }
@@ -45,6 +48,10 @@ tests:
       - expr: ALERTS{alertstate="firing"}
         eval_time: 30m
         exp_samples: []
+      - expr: count by (awaited_store) (ALERTS{alertname="CuckooGroupsWaitForStore",alertstate="firing"})
+        eval_time: 32m
+        exp_samples:
+          - { labels: '{awaited_store="store-2"}', value: 1 }
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
         eval_time: 60m
         exp_samples:
@@ -66,6 +73,8 @@ tests:
           - { labels: '{alertname="CuckooSavesStalled"}', value: 1 }
           - { labels: '{alertname="CuckooFramesShed"}', value: 1 }
           - { labels: '{alertname="CuckooTakeUnfinished"}', value: 1 }
+          - { labels: '{alertname="CuckooGroupsWaitForStore"}', value: 1 }
+          - { labels: '{alertname="CuckooStoreRebuildUnproven"}', value: 1 }
           - { labels: '{alertname="CuckooStoreSlow"}', value: 1 }
           - { labels: '{alertname="CuckooStoreNotCaughtUp"}', value: 1 }
           - { labels: '{alertname="CuckooStoreCorrupt"}', value: 1 }

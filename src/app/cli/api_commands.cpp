@@ -41,6 +41,33 @@ void print_cluster_status(const api::ClusterStatus& status) {
     fmt::print("rooms whose mixer does not answer: {}\n", status.unreachable_room_count());
   if (!status.refusal_reason().empty())
     fmt::print("new rooms are refused: {}\n", status.refusal_reason());
+  for (const api::Node& node : status.nodes()) {
+    if (!node.has_waiting_group_count()) continue;
+    fmt::print(
+        "{} placement groups wait for {}: start it, or replace it (docs/runbooks/store-down.md)\n",
+        node.waiting_group_count(), node.id());
+  }
+}
+
+/// A restarted store needs both other replicas of each of its groups.
+Result<api::Node> check_restart(const Result<api::ClusterStatus>& status,
+                                const std::string& node_id) {
+  if (!status) return status.error();
+  if (status->is_stale())
+    return Error{ErrorCode::kUnavailable, "the coordinator's status is not up to date"};
+  const auto node = std::ranges::find(status->nodes(), node_id, &api::Node::id);
+  if (node == status->nodes().end())
+    return Error{ErrorCode::kNotFound, "no node has the id " + node_id};
+  for (const api::Node& other : status->nodes()) {
+    if (node->role() != pb::NODE_ROLE_STORE || other.role() != pb::NODE_ROLE_STORE ||
+        other.id() == node_id || other.state() == api::NODE_STATE_UP ||
+        other.state() == api::NODE_STATE_DRAINING || other.state() == api::NODE_STATE_DRAINED)
+      continue;
+    return Error{ErrorCode::kConflict,
+                 fmt::format("{} is {}, so a restart of {} would stop their placement groups",
+                             other.id(), api::format_enum(other.state()), node_id)};
+  }
+  return *node;
 }
 
 struct DrainArguments {
@@ -92,6 +119,15 @@ void register_api_commands(CLI::App& app, Context& context) {
       ->capture_default_str();
   set_api_action(drain, context, [arguments](const ApiConnection& connection) {
     return wait_until_drained(connection, *arguments);
+  });
+  CLI::App& check = *node.add_subcommand(
+      "check-restart", "Fail if a restart of a store would stop placement groups");
+  check.add_option("node", arguments->node_id, "An id from `cuckoo status`")->required();
+  set_api_action(check, context, [arguments](const ApiConnection& connection) {
+    const auto status = connection.loop.run_until_ready(connection.client.get_status());
+    return connection.print_reply(
+        make_ready_future(check_restart(status, arguments->node_id)),
+        [](const api::Node& checked) { fmt::print("{} can be restarted\n", checked.id()); });
   });
   CLI::App& retire = *node.add_subcommand("retire", "Remove a node that is down from the status");
   retire.add_option("node", arguments->node_id, "An id from `cuckoo status`")->required();

@@ -34,6 +34,7 @@ api::Node make_mixer_view(const pb::NodeRecord& record, const std::optional<pb::
     return node;
   }
   *node.mutable_load() = *load;
+  node.mutable_load()->clear_unusable_groups();
   if (record.is_draining() && load->room_count() == 0 && load->standby_room_count() == 0) {
     node.set_state(api::NODE_STATE_DRAINED);
   }
@@ -59,7 +60,7 @@ api::NodeState convert_store_state(pb::StoreState state) {
 bool is_store_released(const std::vector<pb::StoreStatus>& statuses, const std::string& node_id) {
   const auto status = std::ranges::find(statuses, node_id, &pb::StoreStatus::node_id);
   return status == statuses.end() || status->state() == pb::STORE_STATE_DRAINED ||
-         status->state() == pb::STORE_STATE_LOST;
+         (status->state() == pb::STORE_STATE_LOST && status->waiting_group_count() == 0);
 }
 
 api::Node make_store_view(const pb::NodeRecord& record,
@@ -193,6 +194,9 @@ api::Node ClusterApi::describe_node(const pb::NodeRecord& record) {
   } else if (record.role() == pb::NODE_ROLE_STORE) {
     node = make_store_view(record, store_statuses_);
   }
+  const auto status = std::ranges::find(store_statuses_, record.id(), &pb::StoreStatus::node_id);
+  if (status != store_statuses_.end() && status->waiting_group_count() != 0)
+    node.set_waiting_group_count(status->waiting_group_count());
   return node;
 }
 

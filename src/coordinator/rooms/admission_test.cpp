@@ -61,6 +61,20 @@ TEST_F(AdmissionTest, UnequalMixersFillInProportion) {
   }
 }
 
+TEST_F(AdmissionTest, NewRoomsAvoidTheGroupsThatTheirMixerCannotUse) {
+  start_mixers({400, 400, 400, 400});
+  // These cover the whole ranges of three mixers.
+  for (const auto& [node_id, mixer] : mixers) {
+    for (uint32_t index = 0; index < 200; ++index) mixer->unusable_groups.push_back(index);
+  }
+  world.run_for(2s);
+  EXPECT_GE(offer_rooms(1200), 1200);
+  for (const auto& [node_id, mixer] : mixers) {
+    for (const auto& [room_id, seat_count] : mixer->room_seats)
+      ASSERT_GE(store::get_group_index(room_id), 200) << node_id;
+  }
+}
+
 TEST_F(AdmissionTest, EachMixerUsesItsShareOfThePlacementGroups) {
   start_mixers({400, 400, 400, 400, 1600, 800, 800, 1600});
   for (int round = 0; round < 60; ++round) offer_rooms(100);

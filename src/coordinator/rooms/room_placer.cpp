@@ -8,6 +8,7 @@
 #include "cluster/key_claim.h"
 #include "coordinator/rooms/room_index.h"
 #include "protocol/room_state.h"
+#include "store/client/placement_map.h"
 
 namespace cuckoo::coordinator {
 namespace {
@@ -66,7 +67,8 @@ const MixerPointer& extract_candidate(std::vector<const MixerPointer*>& candidat
 }
 
 /// Each mixer owns a range of room ids in proportion to its capacity. Placement groups are ranges
-/// too, so a mixer writes to few stores while the ids stay uniform over the cluster.
+/// too, so a mixer writes to few stores while the ids stay uniform over the cluster. An id in a
+/// group that the mixer cannot use moves to a random one that it can.
 RoomId draw_room_id(const MixerMonitor& monitor, const MixerMonitor::Mixer& owner, Random& random) {
   uint64_t preceding_weight = 0;
   uint64_t total_weight = 0;
@@ -75,8 +77,15 @@ RoomId draw_room_id(const MixerMonitor& monitor, const MixerMonitor::Mixer& owne
     if (mixer->load) total_weight += get_weight(*mixer);
   }
   const uint64_t ids_per_weight = UINT64_MAX / total_weight;
-  return 1 + preceding_weight * ids_per_weight +
-         random.draw_index(get_weight(owner) * ids_per_weight);
+  const RoomId room_id =
+      1 + preceding_weight * ids_per_weight + random.draw_index(get_weight(owner) * ids_per_weight);
+  const store::GroupSet usable_groups =
+      ~store::to_group_set(owner.load->unusable_groups().indexes());
+  if (usable_groups[store::get_group_index(room_id)] || usable_groups.none()) return room_id;
+  const auto group_indexes = store::to_group_indexes(usable_groups);
+  const auto drawn_index = static_cast<int>(random.draw_index(group_indexes.size()));
+  return store::get_first_room_id(group_indexes[drawn_index]) + 1 +
+         random.draw_index(store::get_first_room_id(1) - 1);
 }
 
 }  // namespace

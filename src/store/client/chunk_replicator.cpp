@@ -4,8 +4,6 @@
 
 #include <algorithm>
 
-#include "store/client/write_receipt.h"
-
 namespace cuckoo::store {
 namespace {
 
@@ -25,12 +23,8 @@ constexpr size_t kBacklogBaseBytes = 256 << 10;
 constexpr size_t kBacklogDivisor = 200;
 constexpr Duration kMaxLiveChunkAge = 500ms;
 constexpr Duration kBacklogRefusalAge = 2s;
-/// A replica's answer is overdue this long after one and a half times its peak latency.
-constexpr Duration kAnswerMargin = 5ms;
-/// The peak latency loses this fraction with each batch.
-constexpr int kPeakLatencyDecayDivisor = 64;
-/// New rooms are refused once more groups than this are affected by one condition.
-constexpr size_t kRefusalGroupCount = kGroupCount / 10;
+/// New rooms are refused once over this fraction of the usable groups is slow, or low on space.
+constexpr size_t kRefusalGroupDivisor = 10;
 
 /// Appends the tag and the size that precede the bytes of a protobuf field.
 void append_field_start(std::string& output, uint8_t field_number, size_t size) {
@@ -63,11 +57,7 @@ void ChunkReplicator::update_links() {
     links_.push_back(previous == previous_links.end() ? std::make_shared<StoreLink>() : *previous);
     links_.back()->address = store.address();
     links_.back()->node_id = store.node_id();
-    // A store that has moved to another address must still have its writes.
-    const auto same_store = std::ranges::find(previous_links, store.node_id(), &StoreLink::node_id);
-    if (same_store != previous_links.end()) links_.back()->write_mark = (*same_store)->write_mark;
   }
-  mark_recorder_.observe_map(*placement_.get_map());
 }
 
 void ChunkReplicator::add_chunk(pb::Chunk chunk, std::vector<ReceiptRange> receipts,
@@ -105,7 +95,6 @@ bool ChunkReplicator::try_start_attempt(const ChunkPointer& chunk, Time now) {
   });
   if (counted_count < kWriteQuorum) return false;
   chunk->synced_count = 0;
-  chunk->expected_latency = estimate_latency(group);
   for (const StoreIndex index : get_replicas(group)) {
     if (!is_open(index)) continue;
     StoreLink& link = *links_[index];
@@ -120,20 +109,6 @@ bool ChunkReplicator::try_start_attempt(const ChunkPointer& chunk, Time now) {
     }
   }
   return true;
-}
-
-Duration ChunkReplicator::estimate_latency(const pb::PlacementGroup& group) const {
-  Duration min_latency = Duration::max();
-  Duration max_latency{};
-  Duration peak_latency{};
-  for (const StoreIndex index : get_replicas(group)) {
-    const StoreLink& link = *links_[index];
-    min_latency = std::min(min_latency, link.last_latency);
-    max_latency = std::max(max_latency, link.last_latency);
-    peak_latency = std::max(peak_latency, link.peak_latency);
-  }
-  if (max_latency > min_latency + kThirdReplicaTimeout) return {};
-  return peak_latency * 3 / 2 + kAnswerMargin;
 }
 
 void ChunkReplicator::retry_backlog(Time now) {
@@ -158,7 +133,7 @@ void ChunkReplicator::retry_backlog(Time now) {
 /// Healthy stores that no room needs share one probe per send, whatever their number.
 Duration ChunkReplicator::get_probe_interval(const StoreLink& link, Time now) const {
   const bool is_healthy = now < link.accepting_until && !link.is_slow && !link.is_low_on_space &&
-                          link.uncounted_groups.none();
+                          link.uncounted_groups.none() && link.waiting_groups.none();
   if (!is_healthy || now < link.needed_until) return kProbeInterval;
   return std::max<Duration>(kProbeInterval, kSendInterval * std::ssize(links_));
 }
@@ -184,7 +159,6 @@ void ChunkReplicator::flush_batches() {
 }
 
 Detached ChunkReplicator::send_batch(std::shared_ptr<StoreLink> link, Batch batch) {
-  *batch.header.mutable_write_mark() = link->write_mark;
   // Concatenated protobuf messages parse as one with the repeated fields appended.
   Transport::RequestParts parts = std::exchange(batch.parts, {});
   parts.insert(parts.begin(), std::make_shared<std::string>(batch.header.SerializeAsString()));
@@ -214,68 +188,20 @@ Detached ChunkReplicator::send_batch(std::shared_ptr<StoreLink> link, Batch batc
     link->accepting_until = Time::min();
   }
   if (chunks.empty()) co_return;
-  link->last_latency = latency;
-  if (is_answered) {
-    link->peak_latency =
-        std::max(latency, link->peak_latency - link->peak_latency / kPeakLatencyDecayDivisor);
-  }
-  const auto mark = std::make_shared<const StoreMark>(link->node_id, response.write_mark());
-  std::vector<ChunkPointer> complete_chunks;
-  std::vector<ChunkPointer> quorum_chunks;
+  const auto acknowledgement = std::make_shared<const Acknowledgement>(
+      link->node_id, std::move(*response.mutable_process_numbers()));
+  std::vector<ChunkPointer> saved_chunks;
   for (size_t index = 0; index < chunks.size(); ++index) {
-    const ChunkPointer& chunk = chunks[index];
-    if (apply_outcome(chunk, is_answered ? response.outcomes(index) : pb::APPEND_UNCOUNTED, mark))
-      (chunk->synced_count == kReplicaCount ? complete_chunks : quorum_chunks).push_back(chunk);
+    const auto outcome = is_answered ? response.outcomes(index) : pb::APPEND_UNCOUNTED;
+    if (apply_outcome(chunks[index], outcome, acknowledgement))
+      saved_chunks.push_back(chunks[index]);
   }
-  report_saved_chunks(complete_chunks);
-  if (!quorum_chunks.empty()) confirm_chunks(std::move(quorum_chunks), send_time);
-}
-
-Detached ChunkReplicator::confirm_chunks(std::vector<ChunkPointer> quorum_chunks, Time send_time) {
-  const auto entry =
-      unconfirmed_chunks_.insert(unconfirmed_chunks_.end(), std::move(quorum_chunks));
-  std::vector<ChunkPointer>& chunks = *entry;
-  const Time now = environment_.scheduler.now();
-  Time deadline = now;
-  for (const ChunkPointer& chunk : chunks) {
-    if (chunk->call_count != 0) deadline = std::max(deadline, send_time + chunk->expected_latency);
-  }
-  if (deadline > now)
-    co_await environment_.scheduler.sleep_for(std::min(deadline - now, kThirdReplicaTimeout));
-  std::erase_if(chunks, [](const ChunkPointer& chunk) { return !chunk->blob; });
-  if (!chunks.empty()) co_await record_marks(chunks);
-  report_saved_chunks(chunks);
-  unconfirmed_chunks_.erase(entry);
-}
-
-Future<> ChunkReplicator::record_marks(const std::vector<ChunkPointer>& chunks) {
-  const Time now = environment_.scheduler.now();
-  const auto is_usable = [&](StoreIndex index) {
-    return now < links_[index]->accepting_until && !links_[index]->is_slow;
-  };
-  // Groups with the same replicas have the same keepers.
-  std::map<std::array<StoreIndex, kReplicaCount>, std::pair<RoomId, pb::StoreMarks>> copies;
-  for (const ChunkPointer& chunk : chunks) {
-    std::array<StoreIndex, kReplicaCount> replicas{};
-    std::ranges::partial_sort_copy(get_replicas(get_group(*get_map(), chunk->room_id)), replicas);
-    auto& [room_id, marks] = copies[replicas];
-    room_id = chunk->room_id;
-    for (const auto& mark : chunk->marks) {
-      mark_recorder_.add_mark(*mark);
-      merge_store_mark(marks, mark->node_id, mark->mark);
-    }
-  }
-  std::vector<Future<>> writes{mark_recorder_.record_marks()};
-  for (const auto& [replicas, copy] : copies)
-    writes.push_back(mark_copier_.copy_marks(copy.first, copy.second, is_usable));
-  for (Future<>& write : writes) co_await write;
-  co_return {};
+  report_saved_chunks(saved_chunks);
 }
 
 void ChunkReplicator::report_saved_chunks(const std::vector<ChunkPointer>& chunks) {
   std::vector<ReceiptRange> saved_receipts;
   for (const ChunkPointer& chunk : chunks) {
-    if (!chunk->blob) continue;
     saved_receipts.insert(saved_receipts.end(), chunk->receipts.begin(), chunk->receipts.end());
     if (chunk->saved_flag) *chunk->saved_flag = true;
     saved_chunks_[chunk->room_id].push_back(chunk->name);
@@ -289,11 +215,10 @@ void ChunkReplicator::update_health(StoreLink& link, const pb::AppendResponse& r
   const Time now = environment_.scheduler.now();
   link.accepting_until = Time::max();
   link.contact_time = now;
-  if (response.write_mark().incarnation() != 0) link.write_mark = response.write_mark();
-  mark_recorder_.observe_mark(link.node_id, response.write_mark());
   link.is_slow = response.is_slow();
   link.is_low_on_space = response.is_low_on_space();
   link.uncounted_groups = to_group_set(response.uncounted_groups());
+  link.waiting_groups = to_group_set(response.waiting_groups());
   if (response.map_version() > placement_.get_version() && now >= next_map_fetch_time_) {
     next_map_fetch_time_ = now + kProbeInterval;
     placement_.fetch_map(link.address);
@@ -301,15 +226,20 @@ void ChunkReplicator::update_health(StoreLink& link, const pb::AppendResponse& r
 }
 
 bool ChunkReplicator::apply_outcome(const ChunkPointer& chunk, pb::AppendOutcome outcome,
-                                    const std::shared_ptr<const StoreMark>& mark) {
+                                    const AcknowledgementPointer& acknowledgement) {
   if (!chunk->blob) return false;
   --chunk->call_count;
   if (outcome == pb::APPEND_REFUSED) chunk->is_refused = true;
   if (outcome == pb::APPEND_SYNCED) {
-    if (chunk->synced_count < kWriteQuorum) chunk->marks[chunk->synced_count] = mark;
-    ++chunk->synced_count;
+    const auto forms_quorum = [&](const AcknowledgementPointer& other) {
+      const auto& [node_id, numbers] = *acknowledgement;
+      return !is_process_replaced(node_id, numbers, other->process_numbers) &&
+             !is_process_replaced(other->node_id, other->process_numbers, numbers);
+    };
+    const auto earlier = std::span(chunk->acknowledgements).first(chunk->synced_count);
+    if (std::ranges::any_of(earlier, forms_quorum)) return true;
+    chunk->acknowledgements[chunk->synced_count++] = acknowledgement;
   }
-  if (chunk->synced_count >= kWriteQuorum) return outcome == pb::APPEND_SYNCED;
   if (chunk->call_count == 0 && chunk->is_refused) {
     release_chunk(*chunk);
   } else if (chunk->call_count == 0) {
@@ -353,7 +283,6 @@ void ChunkReplicator::drop_room(RoomId room_id) {
   for (const auto& link : links_) {
     for (const Batch& batch : link->sent_batches) std::ranges::for_each(batch.chunks, drop_chunk);
   }
-  for (const auto& chunks : unconfirmed_chunks_) std::ranges::for_each(chunks, drop_chunk);
   const auto entry = backlog_.find(get_group_index(room_id));
   if (entry == backlog_.end()) return;
   std::erase_if(entry->second, drop_chunk);
@@ -400,17 +329,34 @@ bool ChunkReplicator::is_writable(RoomId room_id) const {
   return has_healthy_quorum(get_group_index(room_id), now, nullptr);
 }
 
+GroupSet ChunkReplicator::get_unusable_groups() const {
+  if (!placement_.get_map()) return ~GroupSet();
+  const Time now = environment_.scheduler.now();
+  GroupSet groups;
+  for (uint32_t group_index = 0; group_index < kGroupCount; ++group_index) {
+    const auto is_usable = [&](StoreIndex index) {
+      const StoreLink& link = *links_[index];
+      return link.is_writable(group_index, now) && !link.waiting_groups[group_index];
+    };
+    const auto replicas = get_replicas(placement_.get_map()->groups(group_index));
+    groups[group_index] = std::cmp_less(std::ranges::count_if(replicas, is_usable), kWriteQuorum);
+  }
+  return groups;
+}
+
 std::string ChunkReplicator::get_refusal_reason() const {
   if (!placement_.get_map()) return make_no_map_error().message;
   const Time now = environment_.scheduler.now();
+  const GroupSet unusable_groups = get_unusable_groups();
+  if (unusable_groups.all()) return "too few stores accept writes";
   const auto affects_too_many_groups = [&](bool StoreLink::* defect) {
     size_t affected_count = 0;
     for (uint32_t group_index = 0; group_index < kGroupCount; ++group_index) {
-      if (!has_healthy_quorum(group_index, now, defect)) ++affected_count;
+      if (!unusable_groups[group_index] && !has_healthy_quorum(group_index, now, defect))
+        ++affected_count;
     }
-    return affected_count > kRefusalGroupCount;
+    return affected_count * kRefusalGroupDivisor > kGroupCount - unusable_groups.count();
   };
-  if (affects_too_many_groups(nullptr)) return "too few stores accept writes";
   if (affects_too_many_groups(&StoreLink::is_low_on_space))
     return "the stores are low on disk space";
   if (affects_too_many_groups(&StoreLink::is_slow)) return "the stores' disks are slow";

@@ -5,10 +5,7 @@
 #include <list>
 
 #include "store/client/blob_format.h"
-#include "store/client/mark_copies.h"
-#include "store/client/mark_recorder.h"
-#include "store/client/placement_cache.h"
-#include "store/client/replica.pb.h"
+#include "store/client/quorum.h"
 #include "store/client/take_writer.h"
 
 namespace cuckoo::store {
@@ -16,8 +13,7 @@ namespace cuckoo::store {
 /// Sends chunks to their replicas until two have synced them, and tracks the stores' health.
 ///
 /// An attempt sends a chunk to every replica that is healthy and has room in its window, if there
-/// are at least two. A replica that is skipped receives the chunk when the take is sealed. A
-/// chunk that the third replica does not acknowledge in its usual time waits for the MarkRecorder.
+/// are at least two. A replica that is skipped receives the chunk when the take is sealed.
 class ChunkReplicator {
  public:
   /// How often send_batches() must be called.
@@ -51,6 +47,7 @@ class ChunkReplicator {
   [[nodiscard]] std::vector<std::string> get_full_addresses(RoomId room_id) const;
   /// Also has the room's replicas probed at the full rate for a while.
   [[nodiscard]] bool is_writable(RoomId room_id) const;
+  [[nodiscard]] GroupSet get_unusable_groups() const;
   [[nodiscard]] std::string get_refusal_reason() const;
   /// `other_unsaved_bytes` are those of chunks that are yet to be added.
   void collect_metrics(Metrics& metrics, size_t other_unsaved_bytes) const;
@@ -63,6 +60,13 @@ class ChunkReplicator {
     uint32_t take_number = 0;
     BlobKey key;
   };
+
+  /// One store's answer to a batch.
+  struct Acknowledgement {
+    std::string node_id;
+    ProcessNumbers process_numbers;
+  };
+  using AcknowledgementPointer = std::shared_ptr<const Acknowledgement>;
 
   struct PendingChunk {
     RoomId room_id = 0;
@@ -78,10 +82,8 @@ class ChunkReplicator {
     uint8_t call_count = 0;
     uint8_t synced_count = 0;
     bool is_refused = false;
-    /// Of the first two acknowledgements.
-    std::array<std::shared_ptr<const StoreMark>, kWriteQuorum> marks;
-    /// How soon all three replicas should answer. Zero if one of them lags.
-    Duration expected_latency{};
+    /// The first synced_count are set.
+    std::array<AcknowledgementPointer, kReplicaCount> acknowledgements;
   };
   using ChunkPointer = std::shared_ptr<PendingChunk>;
 
@@ -108,11 +110,8 @@ class ChunkReplicator {
     Time contact_time = Time::min();
     /// Until then, the store holds a room of which this mixer is the primary or a standby.
     Time needed_until = Time::min();
-    /// Of the last batch with chunks, and a slowly decaying maximum of those.
-    Duration last_latency{};
-    Duration peak_latency{};
-    pb::WriteMark write_mark;
     GroupSet uncounted_groups;
+    GroupSet waiting_groups;
     bool is_slow = false;
     bool is_low_on_space = false;
     bool is_full = false;
@@ -128,16 +127,9 @@ class ChunkReplicator {
   [[nodiscard]] Duration get_probe_interval(const StoreLink& link, Time now) const;
   Detached send_batch(std::shared_ptr<StoreLink> link, Batch batch);
   void update_health(StoreLink& link, const pb::AppendResponse& response);
-  [[nodiscard]] Duration estimate_latency(const pb::PlacementGroup& group) const;
-  /// Returns true if `outcome` is an acknowledgement, and at least the second one.
+  /// Returns true if `outcome` saves the chunk.
   bool apply_outcome(const ChunkPointer& chunk, pb::AppendOutcome outcome,
-                     const std::shared_ptr<const StoreMark>& mark);
-  /// Saves `quorum_chunks`, which two replicas have, after recording the marks of those that the
-  /// third does not acknowledge in time.
-  Detached confirm_chunks(std::vector<ChunkPointer> quorum_chunks, Time send_time);
-  /// Gives the marks of `chunks` to etcd and to stores outside their groups.
-  Future<> record_marks(const std::vector<ChunkPointer>& chunks);
-  /// Skips those that are already saved or dropped.
+                     const AcknowledgementPointer& acknowledgement);
   void report_saved_chunks(const std::vector<ChunkPointer>& chunks);
   /// Returns the queue in which `chunk` is to wait.
   std::deque<ChunkPointer>& prepare_backlog(PendingChunk& chunk);
@@ -151,17 +143,13 @@ class ChunkReplicator {
   std::vector<std::shared_ptr<StoreLink>> links_;
   /// Chunks that wait for an attempt, by placement group. No queue is empty.
   std::map<uint32_t, std::deque<ChunkPointer>> backlog_;
-  /// Those of each running confirm_chunks().
-  std::list<std::vector<ChunkPointer>> unconfirmed_chunks_;
   boost::unordered_flat_map<RoomId, std::vector<ChunkName>> saved_chunks_;
   uint32_t next_backlog_group_ = 0;
   size_t unsaved_bytes_ = 0;
   uint64_t saved_frame_count_ = 0;
   uint64_t failed_attempt_count_ = 0;
   Time next_map_fetch_time_ = Time::min();
-  MarkRecorder mark_recorder_{environment_};
   PlacementCache placement_;
-  MarkCopier mark_copier_{environment_, placement_};
 };
 
 }  // namespace cuckoo::store

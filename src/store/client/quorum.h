@@ -11,19 +11,19 @@ namespace cuckoo::store {
 
 struct Vote {
   StoreIndex store_index = 0;
-  pb::Trust trust = pb::TRUST_DAMAGED;
-  bool accepts_data_loss = false;
+  pb::Trust trust = pb::TRUST_EMPTY;
 };
 
-/// True if the voters together have every write that two replicas of `group` acknowledged: in each
-/// of the group's replica sets, two verified stores have voted, or all three, of which at most one
-/// is empty.
-///
-/// Only for a store's comparison with its peers is `lowest_trust` below TRUST_VERIFIED. Two voters
-/// then need TRUST_PRESUMED if the third store is absent, and TRUST_UNCHECKED if it is lost.
-/// Two that both accept a loss of data need the third.
-bool has_read_quorum(const pb::PlacementMap& map, const pb::PlacementGroup& group,
-                     std::span<const Vote> votes, pb::Trust lowest_trust = pb::TRUST_VERIFIED);
+/// True if the voters together have every write that two replicas of `group` acknowledged, although
+/// one replica's disk has lost any writes: in each of the group's replica sets, two verified stores
+/// have voted, or all three, of which at most one is empty.
+bool has_read_quorum(const pb::PlacementGroup& group, std::span<const Vote> votes);
+/// True if a quorum of `votes` has an empty store, and so is right only if a second, unverified one
+/// has lost nothing.
+bool depends_on_unverified_disk(const pb::PlacementGroup& group, std::span<const Vote> votes);
+/// Returns the silent and empty stores because of which `votes` are no quorum.
+std::set<StoreIndex> find_awaited_stores(const pb::PlacementGroup& group,
+                                         std::span<const Vote> votes);
 
 inline bool has_verified_vote(std::span<const Vote> votes) {
   return std::ranges::count(votes, pb::TRUST_VERIFIED, &Vote::trust) != 0;
@@ -39,46 +39,54 @@ pb::Trust get_group_trust(const auto& response, uint32_t group_index) {
 template <typename Response>
 using Answers = std::vector<std::pair<StoreIndex, Response>>;
 
-/// Returns the stores whose answer is from a disk or process that another has replaced, according
-/// to `map` or to another answer. The store itself may not know that yet.
+/// By node id. See pb::DiskIdentity.
+using ProcessNumbers = google::protobuf::Map<std::string, uint64_t>;
+
+/// Returns 0 for an unknown store.
+uint64_t get_process_number(const ProcessNumbers& numbers, const std::string& node_id);
+/// True if a peer knows a later process of store `node_id` than the one that sent `own_numbers`.
+bool is_process_replaced(const std::string& node_id, const ProcessNumbers& own_numbers,
+                         const ProcessNumbers& peer_numbers);
+
+/// Returns the stores whose answer is from a process that a later one has replaced, according to
+/// another answer. The process itself may not know that.
 template <typename Response>
 std::set<StoreIndex> find_replaced_stores(const pb::PlacementMap& map,
                                           const Answers<Response>& answers) {
-  std::map<std::string_view, pb::StoreHistory> histories;
+  std::map<std::string_view, uint64_t> newest_numbers;
   for (const auto& [index, response] : answers) {
-    for (const auto& [node_id, history] : response.peer_histories()) {
-      pb::StoreHistory& merged = histories[node_id];
-      merged.set_rebuild_version(std::max(merged.rebuild_version(), history.rebuild_version()));
-      merged.mutable_replaced_incarnations()->MergeFrom(history.replaced_incarnations());
-    }
+    for (const auto& [node_id, number] : response.process_numbers())
+      newest_numbers[node_id] = std::max(newest_numbers[node_id], number);
   }
   std::set<StoreIndex> indexes;
   for (const auto& [index, response] : answers) {
-    const pb::PlacedStore& store = map.stores(index);
-    const pb::StoreHistory& history = histories[store.node_id()];
-    const uint64_t min_version = std::max(store.rebuild_version(), history.rebuild_version());
-    if ((response.has_rebuild_version() && response.rebuild_version() < min_version) ||
-        std::ranges::count(history.replaced_incarnations(), response.incarnation()) != 0)
+    const std::string& node_id = map.stores(index).node_id();
+    if (get_process_number(response.process_numbers(), node_id) < newest_numbers[node_id])
       indexes.insert(index);
   }
   return indexes;
 }
 
-/// Lowers `trust` to TRUST_DAMAGED for a store in `replaced_indexes`.
-inline Vote make_vote(const std::set<StoreIndex>& replaced_indexes, StoreIndex store_index,
-                      pb::Trust trust) {
-  const bool is_replaced = replaced_indexes.contains(store_index);
-  return {store_index, is_replaced ? std::min(trust, pb::TRUST_DAMAGED) : trust};
-}
-
+/// A replaced process counts as empty.
 template <typename Response>
 std::vector<Vote> get_votes(const pb::PlacementMap& map, const Answers<Response>& answers) {
   const std::set<StoreIndex> replaced_indexes = find_replaced_stores(map, answers);
   std::vector<Vote> votes;
   votes.reserve(answers.size());
-  for (const auto& [store_index, response] : answers)
-    votes.push_back(make_vote(replaced_indexes, store_index, response.trust()));
+  for (const auto& [index, response] : answers)
+    votes.push_back({index, replaced_indexes.contains(index) ? pb::TRUST_EMPTY : response.trust()});
   return votes;
+}
+
+/// True if two of the answers are `is_acknowledgement` and not from a replaced process.
+template <typename Response, typename Predicate>
+bool has_write_quorum(const pb::PlacementMap& map, const Answers<Response>& answers,
+                      Predicate is_acknowledgement) {
+  const std::set<StoreIndex> replaced_indexes = find_replaced_stores(map, answers);
+  const size_t count = std::ranges::count_if(answers, [&](const auto& answer) {
+    return is_acknowledgement(answer.second) && !replaced_indexes.contains(answer.first);
+  });
+  return count >= kWriteQuorum;
 }
 
 /// Calls several stores at once under one version of the placement map.
@@ -113,13 +121,15 @@ class QuorumCaller {
   Future<Status> write_to_quorum(RoomId room_id, Request request) const {
     const pb::PlacementGroup& group = get_group(*map_, room_id);
     request.set_group_epoch(group.epoch());
-    const auto is_sufficient = [](const pb::PlacementMap&, const Answers<pb::Empty>& answers) {
-      return answers.size() >= kWriteQuorum;
+    const auto is_sufficient = [](const pb::PlacementMap& map, const auto& answers) {
+      return has_write_quorum(map, answers, [](const pb::WriteResponse&) { return true; });
     };
     const auto answers =
-        co_await call_stores<pb::Empty>(get_replicas(group), request, is_sufficient);
+        co_await call_stores<pb::WriteResponse>(get_replicas(group), request, is_sufficient);
     co_return answers ? Status() : answers.error();
   }
+  /// Succeeds once two current replicas have merged `state`.
+  Future<Status> write_state(const pb::TakeState& state) const;
 
  private:
   template <typename Response>

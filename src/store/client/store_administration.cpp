@@ -23,6 +23,19 @@ pb::StoreState get_store_state(const pb::PlacedStore& store, const pb::StoreRepo
   return is_current ? pb::STORE_STATE_ACTIVE : pb::STORE_STATE_CATCHING_UP;
 }
 
+/// Returns the most groups that one present store reports as waiting for store `node_id`.
+uint32_t count_waiting_groups(const PlacementSnapshot& snapshot, const std::string& node_id) {
+  uint32_t group_count = 0;
+  for (const pb::PlacedStore& store : snapshot.map->stores()) {
+    const auto report = snapshot.reports.find(store.node_id());
+    if (!is_present(store) || report == snapshot.reports.end()) continue;
+    const auto entry = report->second.waiting_group_counts().find(node_id);
+    if (entry != report->second.waiting_group_counts().end())
+      group_count = std::max(group_count, entry->second);
+  }
+  return group_count;
+}
+
 Status mark_draining(pb::PlacementMap& map, const std::string& node_id, bool is_down,
                      uint64_t disk_id) {
   const std::optional<StoreIndex> index = find_store(map, node_id);
@@ -93,6 +106,7 @@ Future<Result<std::vector<pb::StoreStatus>>> get_store_statuses(Environment envi
     status.set_capacity_bytes(report.capacity_bytes());
     status.set_incomplete_take_count(report.incomplete_take_count());
     status.set_repaired_bytes(report.repaired_bytes());
+    status.set_waiting_group_count(count_waiting_groups(*snapshot, store.node_id()));
   }
   co_return statuses;
 }

@@ -44,7 +44,7 @@ struct TakeAddition {
 /// While too few replicas answer, calls fail with kUnavailable, or with kUnknownOutcome if one of
 /// them may have applied a change. Every call can be repeated.
 /// Once the placement map is loaded, only erase_user(), drain_store() and get_store_statuses() need
-/// etcd, and so does a change that one of its three replicas does not acknowledge.
+/// etcd.
 class StoreClient {
  public:
   virtual ~StoreClient() = default;

@@ -19,7 +19,7 @@ constexpr Duration kQuorumRetryDelay = 100ms;
 /// Until they are verified, other nodes have time to replace it.
 bool can_answer_read(const pb::PlacementMap& map, const pb::PlacementGroup& group,
                      std::span<const Vote> votes) {
-  return has_read_quorum(map, group, votes) && (!map.is_unconfirmed() || has_verified_vote(votes));
+  return has_read_quorum(group, votes) && (!map.is_unconfirmed() || has_verified_vote(votes));
 }
 
 QuorumState merge_answers(const pb::PlacementMap& map, TakeId take_id,
@@ -34,61 +34,43 @@ QuorumState merge_answers(const pb::PlacementMap& map, TakeId take_id,
     std::erase(holders, index);
   }
   for (const StoreIndex index : holders) result.addresses.push_back(map.stores(index).address());
+  const size_t current_count = std::ranges::count_if(answers, [&](const auto& answer) {
+    return get_visible_version(answer.second.state()) == get_visible_version(result.state);
+  });
+  result.is_confirmed = current_count >= kWriteQuorum;
   return result;
 }
 
-Future<Result<QuorumState>> query_state(const QuorumCaller& caller, TakeId take_id) {
+Future<Result<QuorumState>> query_state(QuorumCaller caller, TakeId take_id) {
   const pb::PlacementGroup& group = get_group(caller.get_map(), take_id.room_id);
   auto request = make_take_message<pb::TakeStateRequest>(take_id);
   request.set_group_epoch(group.epoch());
-  request.set_map_version(caller.get_map().version());
-  const Promise<> third_answer;
-  const Promise<> last_answer;
-  const auto receipt = std::make_shared<WriteReceipt>(take_id.room_id, third_answer.get_future(),
-                                                      last_answer.get_future());
-  const Promise<Result<QuorumState>> quorum;
-  const auto add_answer = [=, result = QuorumState(), checked_count = size_t{0}](
-                              const pb::PlacementMap& map,
-                              const Answers<pb::TakeStateResponse>& answers) mutable {
-    const bool had_quorum = checked_count != 0;
-    if (!had_quorum) {
-      if (!can_answer_read(map, get_group(map, take_id.room_id), get_votes(map, answers)))
-        return false;
-      result = merge_answers(map, take_id, answers);
-      result.receipt = receipt;
-    }
-    for (; checked_count < answers.size(); ++checked_count) {
-      const auto& [index, response] = answers[checked_count];
-      if (get_visible_version(response.state()) == get_visible_version(result.state))
-        receipt->add_acknowledgement({map.stores(index), response.write_mark()});
-    }
-    if (!had_quorum) quorum.resolve(result);
-    return receipt->has_all_replicas();
+  const auto is_sufficient = [take_id](const pb::PlacementMap& map, const auto& answers) {
+    return can_answer_read(map, get_group(map, take_id.room_id), get_votes(map, answers));
   };
-  caller.call_stores<pb::TakeStateResponse>(get_holders(group), request, add_answer)
-      .then([=](const Result<Answers<pb::TakeStateResponse>>& answers) {
-        if (!answers) quorum.resolve(answers.error());
-        third_answer.resolve({});
-        last_answer.resolve({});
-      });
-  return quorum.get_future();
+  auto round =
+      caller.call_stores<pb::TakeStateResponse>(get_holders(group), request, is_sufficient);
+  const auto answers = co_await round;
+  if (!answers) co_return answers.error();
+  co_return merge_answers(caller.get_map(), take_id, *answers);
 }
 
-Future<Result<WriteReceipt::Pointer>> append_to_quorum(QuorumCaller caller,
-                                                       pb::AppendRequest request) {
-  const RoomId room_id = request.chunks(0).room_id();
-  request.mutable_group_epochs()->Resize(request.chunks_size(),
-                                         get_group(caller.get_map(), room_id).epoch());
+Future<Status> append_to_quorum(QuorumCaller caller, pb::AppendRequest request) {
+  const pb::PlacementGroup& group = get_group(caller.get_map(), request.chunks(0).room_id());
+  request.mutable_group_epochs()->Resize(request.chunks_size(), group.epoch());
   const auto is_over_quota = std::make_shared<bool>(false);
   const auto is_synced = [chunk_count = request.chunks_size(),
                           is_over_quota](const pb::AppendResponse& response) {
     *is_over_quota |= std::ranges::count(response.outcomes(), pb::APPEND_OVER_QUOTA) != 0;
     return std::ranges::count(response.outcomes(), pb::APPEND_SYNCED) == chunk_count;
   };
-  auto write =
-      WriteReceipt::write_to_replicas<pb::AppendResponse>(caller, room_id, request, is_synced);
-  const Result<WriteReceipt::Pointer> receipt = co_await write;
-  if (receipt || !*is_over_quota) co_return receipt;
+  const auto is_sufficient = [is_synced](const pb::PlacementMap& map, const auto& answers) {
+    return has_write_quorum(map, answers, is_synced);
+  };
+  auto round = caller.call_stores<pb::AppendResponse>(get_replicas(group), request, is_sufficient);
+  const auto answers = co_await round;
+  if (answers) co_return Status();
+  if (!*is_over_quota) co_return answers.error();
   co_return Error{
       ErrorCode::kRateLimited,
       fmt::format(
@@ -102,32 +84,13 @@ bool can_answer_listing(const pb::PlacementMap& map, const GroupSet& groups,
   return std::ranges::all_of(to_group_indexes(groups), [&](uint32_t group_index) {
     std::vector<Vote> votes;
     votes.reserve(answers.size());
-    for (const auto& [store_index, response] : answers)
-      votes.push_back(
-          make_vote(replaced_indexes, store_index, get_group_trust(response, group_index)));
+    for (const auto& [index, response] : answers) {
+      votes.push_back({index, replaced_indexes.contains(index)
+                                  ? pb::TRUST_EMPTY
+                                  : get_group_trust(response, group_index)});
+    }
     return can_answer_read(map, map.groups(group_index), votes);
   });
-}
-
-/// Returns TakeIdPage::receipts, with one for all groups that have the same holders.
-std::vector<WriteReceipt::Pointer> list_partial_receipts(
-    const pb::PlacementMap& map, const GroupSet& groups,
-    const Answers<pb::ListTakesResponse>& answers) {
-  std::vector<WriteReceipt::Pointer> receipts;
-  std::set<std::set<StoreIndex>> holder_sets;
-  for (const uint32_t group_index : to_group_indexes(groups)) {
-    const auto& indexes = map.groups(group_index).store_indexes();
-    const auto [holders, is_new] = holder_sets.emplace(indexes.begin(), indexes.end());
-    if (!is_new) continue;
-    auto receipt = std::make_shared<WriteReceipt>(
-        get_first_room_id(group_index), make_ready_future(Unit()), make_ready_future(Unit()));
-    for (const auto& [index, response] : answers) {
-      if (holders->contains(index))
-        receipt->add_acknowledgement({map.stores(index), response.write_mark()});
-    }
-    if (!receipt->has_all_replicas()) receipts.push_back(std::move(receipt));
-  }
-  return receipts;
 }
 
 TakeIdPage merge_listings(const pb::ListTakesRequest& request,
@@ -149,8 +112,7 @@ TakeIdPage merge_listings(const pb::ListTakesRequest& request,
   return page;
 }
 
-Future<Result<TakeIdPage>> query_take_ids(Scheduler& scheduler, const QuorumCaller& caller,
-                                          pb::ListTakesRequest request) {
+Future<Result<TakeIdPage>> query_take_ids(QuorumCaller caller, pb::ListTakesRequest request) {
   request.set_map_version(caller.get_map().version());
   GroupSet groups = ~GroupSet();
   std::vector<StoreIndex> stores(caller.get_map().stores_size());
@@ -159,36 +121,13 @@ Future<Result<TakeIdPage>> query_take_ids(Scheduler& scheduler, const QuorumCall
     groups.reset().set(get_group_index(request.room_id()));
     stores = get_holders(get_group(caller.get_map(), request.room_id()));
   }
-  // A listing of open takes shows no removal.
-  const GroupSet confirmed_groups = request.lists_open_takes() ? GroupSet() : groups;
-  struct Listing {
-    Answers<pb::ListTakesResponse> answers;
-    bool has_quorum = false;
+  const auto is_sufficient = [groups](const pb::PlacementMap& map, const auto& answers) {
+    return can_answer_listing(map, groups, answers);
   };
-  const auto listing = std::make_shared<Listing>();
-  const Promise<Result<TakeIdPage>> promise;
-  const auto resolve_page = [=] {
-    if (promise.get_future().is_ready()) return;
-    TakeIdPage page = merge_listings(request, listing->answers);
-    page.receipts = list_partial_receipts(caller.get_map(), confirmed_groups, listing->answers);
-    promise.resolve(std::move(page));
-  };
-  const auto add_answer = [=, &scheduler](const pb::PlacementMap& map,
-                                          const Answers<pb::ListTakesResponse>& answers) {
-    listing->answers.push_back(answers.back());
-    if (!listing->has_quorum) {
-      if (!can_answer_listing(map, groups, answers)) return false;
-      listing->has_quorum = true;
-      scheduler.schedule_after(kThirdReplicaTimeout, resolve_page);
-    }
-    return list_partial_receipts(map, confirmed_groups, answers).empty();
-  };
-  caller.call_stores<pb::ListTakesResponse>(stores, request, add_answer)
-      .then([=](const Result<Answers<pb::ListTakesResponse>>& answers) {
-        if (listing->has_quorum) return resolve_page();
-        promise.resolve(answers.error());
-      });
-  return promise.get_future();
+  auto round = caller.call_stores<pb::ListTakesResponse>(stores, request, is_sufficient);
+  const auto answers = co_await round;
+  if (!answers) co_return answers.error();
+  co_return merge_listings(request, *answers);
 }
 
 }  // namespace
@@ -214,28 +153,18 @@ Future<Result<T>> TakeCatalog::retry_quorum_call(
 }
 
 Future<Status> TakeCatalog::write_state(const pb::TakeState& state) {
-  return retry_quorum_call<Unit>([this, state](const QuorumCaller& caller) {
-    return witness_.confirm_write(WriteReceipt::write_state(caller, state));
-  });
+  return retry_quorum_call<Unit>(
+      [state](const QuorumCaller& caller) { return caller.write_state(state); });
 }
 
 Future<Status> TakeCatalog::confirm_state(const QuorumState& current) {
-  if (is_open(current.state)) co_return Status();
-  const pb::TakeState state = current.state;
-  Result<WriteReceipt::Pointer> receipt = current.receipt;
-  if (current.receipt->get_acknowledgements().size() < kWriteQuorum) {
-    auto write = retry_quorum_call<WriteReceipt::Pointer>(
-        [state](const QuorumCaller& caller) { return WriteReceipt::write_state(caller, state); });
-    receipt = co_await write;
-    if (!receipt) co_return receipt.error();
-  }
-  co_await witness_.confirm_state(state, *receipt);
-  co_return Status();
+  if (is_open(current.state) || current.is_confirmed) return make_ready_future(Status());
+  return write_state(current.state);
 }
 
 Future<Status> TakeCatalog::append_chunks(pb::AppendRequest request) {
-  return retry_quorum_call<Unit>([this, request = std::move(request)](const QuorumCaller& caller) {
-    return witness_.confirm_write(append_to_quorum(caller, request));
+  return retry_quorum_call<Unit>([request = std::move(request)](const QuorumCaller& caller) {
+    return append_to_quorum(caller, request);
   });
 }
 
@@ -245,12 +174,8 @@ Future<Result<QuorumState>> TakeCatalog::read_state(TakeId take_id) {
 }
 
 Future<Result<TakeIdPage>> TakeCatalog::list_take_ids(const pb::ListTakesRequest& request) {
-  auto listing = retry_quorum_call<TakeIdPage>([this, request](const QuorumCaller& caller) {
-    return query_take_ids(environment_.scheduler, caller, request);
-  });
-  Result<TakeIdPage> page = co_await listing;
-  if (page) co_await witness_.record_marks(page->receipts);
-  co_return page;
+  return retry_quorum_call<TakeIdPage>(
+      [request](const QuorumCaller& caller) { return query_take_ids(caller, request); });
 }
 
 }  // namespace cuckoo::store

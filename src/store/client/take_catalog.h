@@ -1,7 +1,8 @@
 #pragma once
 
+#include "store/client/quorum.h"
 #include "store/client/store_transport.h"
-#include "store/client/write_witness.h"
+#include "store/client/take_state.h"
 
 namespace cuckoo::store {
 
@@ -11,18 +12,14 @@ inline constexpr size_t kTakeConcurrency = 16;
 struct TakeIdPage {
   std::vector<TakeId> take_ids;
   std::string last_sort_key;  ///< Empty on the last page.
-  /// For the groups that only two holders have listed. Both can omit a take for an unconfirmed
-  /// removal.
-  std::vector<WriteReceipt::Pointer> receipts;
 };
 
 struct QuorumState {
   pb::TakeState state;
   /// The take's holders, starting with those that answered fastest.
   std::vector<std::string> addresses;
-  /// The holders that have the revision, erasures and deletion of `state`. Those that answer after
-  /// the quorum are still added.
-  WriteReceipt::Pointer receipt;
+  /// Two holders have the revision, erasures and deletion of `state`.
+  bool is_confirmed = false;
   /// A replica stores the take as open. An unknown take has an open `state` too.
   bool has_open_replica = false;
 };
@@ -41,10 +38,9 @@ class TakeCatalog {
         placement_(environment_) {}
 
   Future<Result<QuorumState>> read_state(TakeId take_id);
-  /// Succeeds once two replicas have merged `state`, and WriteWitness has confirmed that.
+  /// Succeeds once two replicas have merged `state`.
   Future<Status> write_state(const pb::TakeState& state);
-  /// Makes sure that no later read misses the revision, erasures or deletion of `current`. Works
-  /// without etcd.
+  /// Makes sure that no later read misses the revision, erasures or deletion of `current`.
   Future<Status> confirm_state(const QuorumState& current);
   /// Like write_state(), for all of `request`'s chunks, which are of one take. Fails with
   /// kRateLimited if they exceed the member's quota.
@@ -64,7 +60,6 @@ class TakeCatalog {
   StoreTransport transport_;
   Environment environment_;
   PlacementCache placement_;
-  WriteWitness witness_{environment_, placement_};
 };
 
 }  // namespace cuckoo::store

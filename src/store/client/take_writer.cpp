@@ -173,6 +173,9 @@ class ChunkingTakeWriter final : public TakeWriter {
   [[nodiscard]] bool is_writable(RoomId room_id) const override {
     return replicator_.is_writable(room_id);
   }
+  [[nodiscard]] GroupSet get_unusable_groups() const override {
+    return replicator_.get_unusable_groups();
+  }
   [[nodiscard]] std::string get_refusal_reason() const override {
     return replicator_.get_refusal_reason();
   }

@@ -11,6 +11,7 @@
 #include "cluster/environment.h"
 #include "protocol/capture_permit.h"
 #include "protocol/records.pb.h"
+#include "store/client/placement_map.h"
 
 namespace cuckoo::store {
 
@@ -83,6 +84,9 @@ class TakeWriter {
   /// writing to them. Turns false within about a second of losing them, provided that it is called
   /// every few seconds.
   [[nodiscard]] virtual bool is_writable(RoomId room_id) const = 0;
+
+  /// The placement groups that must get no new room, because they cannot save or seal takes.
+  [[nodiscard]] virtual GroupSet get_unusable_groups() const { return {}; }
 
   /// Why new rooms must be refused (stores down, full, or behind), or empty if they need not be.
   [[nodiscard]] virtual std::string get_refusal_reason() const = 0;

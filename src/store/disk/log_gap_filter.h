@@ -7,7 +7,7 @@ namespace cuckoo::store {
 
 /// Ends the replay of the index's write-ahead logs at a gap in their sequence numbers, which
 /// RocksDB accepts. A backup that is unpacked over newer files leaves one, and the writes after it
-/// would restore the last write mark without the writes that it covers.
+/// would restore later writes without the earlier ones that they build on.
 class LogGapFilter final : public rocksdb::WalFilter {
  public:
   /// Prepares for one replay of the index in `directory`.

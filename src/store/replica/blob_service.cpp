@@ -24,7 +24,6 @@ std::set<TakeId> BlobService::extract_active_takes() {
 }
 
 Future<Result<pb::AppendResponse>> BlobService::append_chunks(pb::AppendRequest request) {
-  replica_.check_write_mark(request.write_mark(), true);
   if (request.group_epochs_size() != request.chunks_size()) {
     co_return Error{ErrorCode::kInvalidArgument, "group_epochs and chunks differ in length"};
   }
@@ -36,6 +35,7 @@ Future<Result<pb::AppendResponse>> BlobService::append_chunks(pb::AppendRequest 
 
   pb::AppendResponse response;
   const GroupSet uncounted_groups = replica_.get_uncounted_groups();
+  GroupSet groups;
   size_t byte_count = 0;
   for (const pb::Chunk& chunk : request.chunks()) {
     if (!replica_.check_epoch(chunk.room_id(), request.group_epochs(response.outcomes_size()))) {
@@ -44,7 +44,7 @@ Future<Result<pb::AppendResponse>> BlobService::append_chunks(pb::AppendRequest 
     }
     const bool is_counted = !uncounted_groups[get_group_index(chunk.room_id())];
     response.add_outcomes(is_counted ? pb::APPEND_SYNCED : pb::APPEND_UNCOUNTED);
-    if (is_counted) replica_.record_acknowledgement();
+    groups.set(get_group_index(chunk.room_id()));
     active_takes_.emplace(chunk.room_id(), chunk.take_number());
     byte_count += chunk.blob().size();
   }
@@ -68,7 +68,8 @@ Future<Result<pb::AppendResponse>> BlobService::append_chunks(pb::AppendRequest 
   }
   response.set_map_version(replica_.get_placement().get_version());
   *response.mutable_uncounted_groups() = to_group_indexes(replica_.get_uncounted_groups());
-  *response.mutable_write_mark() = replica_.get_write_mark();
+  *response.mutable_waiting_groups() = to_group_indexes(replica_.get_waiting_groups());
+  *response.mutable_process_numbers() = replica_.list_process_numbers(groups);
   response.set_is_slow(replica_.is_slow());
   response.set_is_low_on_space(replica_.get_disk_state().free_bytes <
                                replica_.options.get_low_space_bytes());
@@ -99,14 +100,13 @@ Future<Result<pb::TakeStateResponse>> BlobService::list_take_blobs(pb::ListBlobs
       replica_.get_group_trust(get_group_index(take_id.room_id), Comparison::kBlobs));
   response.set_is_full(replica_.is_full());
   response.set_revision_floor(replica_.get_revision_floor());
-  response.set_incarnation(replica_.get_incarnation());
-  response.set_rebuild_version(replica_.get_rebuild_version());
   const auto list_keys = [&](DiskReader& reader) {
     *response.mutable_state() = read_state(reader, take_id);
     *response.mutable_blobs() = encode_blob_runs(
         list_unreferenced_blobs(reader, merge_states(response.state(), request.caller_state())));
   };
   const Status status = co_await replica_.run_read(list_keys);
+  *response.mutable_process_numbers() = replica_.list_process_numbers(take_id.room_id);
   co_return make_response(status, std::move(response));
 }
 

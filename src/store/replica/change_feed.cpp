@@ -4,7 +4,6 @@ namespace cuckoo::store {
 namespace {
 
 constexpr size_t kMaxRememberedChanges = 8192;
-constexpr size_t kScanPageTakes = 512;
 
 }  // namespace
 
@@ -12,7 +11,6 @@ ChangeFeed::ChangeFeed(Replica& replica, const cluster::NodeDirectory& directory
     : replica_(replica), directory_(directory) {
   replica.add_handler(*this, &ChangeFeed::merge_state);
   replica.add_handler(*this, &ChangeFeed::poll_changes);
-  replica.add_handler(*this, &ChangeFeed::scan_states);
 }
 
 Future<Status> ChangeFeed::publish_state(pb::TakeState state) {
@@ -32,30 +30,35 @@ int64_t ChangeFeed::get_retention_cutoff_unix_ms() const {
   return to_unix_ms(replica_.environment.scheduler.get_wall_time() - replica_.options.retention);
 }
 
-Future<Result<pb::MergeStateResponse>> ChangeFeed::merge_state(pb::MergeStateRequest request) {
-  Status status = replica_.check_epoch(request.state().take().room_id(), request.group_epoch());
+Future<Result<pb::WriteResponse>> ChangeFeed::merge_state(pb::MergeStateRequest request) {
+  const RoomId room_id = request.state().take().room_id();
+  Status status = replica_.check_epoch(room_id, request.group_epoch());
   if (status) status = co_await publish_state(request.state());
-  if (status) replica_.record_acknowledgement();
-  pb::MergeStateResponse response;
-  *response.mutable_write_mark() = replica_.get_write_mark();
+  if (status) status = replica_.check_counted(room_id);
+  pb::WriteResponse response;
+  *response.mutable_process_numbers() = replica_.list_process_numbers(room_id);
   co_return make_response(status, std::move(response));
 }
 
 Future<Result<pb::PollChangesResponse>> ChangeFeed::poll_changes(pb::PollChangesRequest request) {
-  replica_.check_poll(request);
+  replica_.observe_disk_version(request.disk_version());
+  replica_.merge_process_numbers(request.process_numbers());
+  if (!replica_.is_metadata_current())
+    co_return Error{ErrorCode::kUnavailable, "the store is opening its files"};
   pb::PollChangesResponse response;
-  *response.mutable_write_mark() = replica_.get_write_mark();
+  *response.mutable_process_numbers() = replica_.get_processes().get_numbers();
+  if (const auto version = replica_.get_disk_version()) *response.mutable_disk_version() = *version;
   response.set_trust(replica_.get_trust());
   *response.mutable_verified_groups() =
-      to_group_indexes(replica_.get_verified_groups(Comparison::kBlobs));
-  response.set_accepts_data_loss(replica_.accepts_data_loss());
+      to_group_indexes(replica_.get_trust_state().get_verified_groups(Comparison::kBlobs));
   response.set_map_version(replica_.get_placement().get_version());
   response.set_incarnation(replica_.get_incarnation());
   response.set_cursor(first_cursor_ + changes_.size());
   response.set_retention_cutoff_unix_ms(get_retention_cutoff_unix_ms());
-  if (response.trust() == pb::TRUST_VERIFIED)
-    response.set_intact_duration_ms(replica_.get_intact_duration() / 1ms);
-  response.set_damaged_incarnation(replica_.get_damaged_incarnation());
+  if (response.trust() == pb::TRUST_VERIFIED) {
+    response.set_verified_duration_ms(
+        (replica_.environment.scheduler.now() - replica_.get_verification_time()) / 1ms);
+  }
   response.set_revision_floor(replica_.get_revision_floor());
   response.set_is_disconnected_from_etcd(!directory_.is_connected());
   response.set_has_gap(request.incarnation() != response.incarnation() ||
@@ -67,31 +70,6 @@ Future<Result<pb::PollChangesResponse>> ChangeFeed::poll_changes(pb::PollChanges
       *response.add_states() = changes_[index];
   }
   co_return response;
-}
-
-Future<Result<pb::ScanStatesResponse>> ChangeFeed::scan_states(pb::ScanStatesRequest request) {
-  if (request.map_version() > replica_.get_placement().get_version()) {
-    co_return Error{ErrorCode::kConflict, "the store's placement map is older than map_version"};
-  }
-  pb::ScanStatesResponse response;
-  // An empty write job resolves after the appends that were accepted before it.
-  const auto write_nothing = [](DiskTransaction&) {};
-  Status status;
-  if (!request.has_start_after()) status = co_await replica_.run_write(write_nothing);
-  const auto read_page = [&](DiskReader& reader) {
-    const TakeQuery query{to_group_set(request.groups()), to_take_id(request.start_after()),
-                          kScanPageTakes};
-    for (pb::TakeState& state : list_states(reader, query))
-      *response.add_states() = std::move(state);
-    for (const TakeId take_id : list_takes(reader, TakeIndex::kUnrevised, query)) {
-      if (response.states().empty() || take_id > to_take_id(response.states().rbegin()->take()))
-        break;
-      *response.add_unrevised_takes() = to_take_key(take_id);
-    }
-  };
-  if (status) status = co_await replica_.run_read(read_page);
-  response.set_incarnation(replica_.get_incarnation());
-  co_return make_response(status, std::move(response));
 }
 
 }  // namespace cuckoo::store

@@ -5,7 +5,7 @@
 namespace cuckoo::store {
 
 /// Remembers the newest changes to finished takes that were made on this store, for its peers to
-/// poll. A peer that misses some scans the store instead.
+/// poll. A peer that misses some compares its states with the store's instead.
 class ChangeFeed {
  public:
   ChangeFeed(Replica& replica, const cluster::NodeDirectory& directory);
@@ -16,9 +16,8 @@ class ChangeFeed {
   [[nodiscard]] int64_t get_retention_cutoff_unix_ms() const;
 
  private:
-  Future<Result<pb::MergeStateResponse>> merge_state(pb::MergeStateRequest request);
+  Future<Result<pb::WriteResponse>> merge_state(pb::MergeStateRequest request);
   Future<Result<pb::PollChangesResponse>> poll_changes(pb::PollChangesRequest request);
-  Future<Result<pb::ScanStatesResponse>> scan_states(pb::ScanStatesRequest request);
 
   Replica& replica_;
   const cluster::NodeDirectory& directory_;

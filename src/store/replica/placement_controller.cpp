@@ -82,9 +82,8 @@ bool can_confirm(const pb::PlacementMap& map, const PlacementSnapshot& snapshot,
     votes.push_back({find_store(map, node_id).value(), report.trust()});
   }
   if (!has_outlasted_restores && !has_verified_vote(votes)) return false;
-  return std::ranges::all_of(map.groups(), [&](const pb::PlacementGroup& group) {
-    return has_read_quorum(map, group, votes, pb::TRUST_UNCHECKED);
-  });
+  return std::ranges::all_of(
+      map.groups(), [&](const pb::PlacementGroup& group) { return has_read_quorum(group, votes); });
 }
 
 /// True if a running node knows that a map has existed. Mixers and coordinators do not count if
@@ -281,7 +280,7 @@ void PlacementController::apply_reports(pb::PlacementMap& map, const PlacementSn
     pb::PlacedStore& store = index ? *map.mutable_stores(*index) : *map.add_stores();
     if (!index) {
       store.set_first_incarnation(report.incarnation());
-      store.set_first_map_version(map.version());
+      store.set_first_process_number(report.process_number());
       for (const pb::PlacedStore& removed : map.removed_draining_stores()) {
         if (removed.node_id() != node_id) continue;
         store.set_is_draining(true);
@@ -297,9 +296,6 @@ void PlacementController::apply_reports(pb::PlacementMap& map, const PlacementSn
     store.set_address(report.store().address());
     store.set_rack(report.store().rack());
     store.set_weight(std::max(report.store().weight(), 1U));
-    if (store.rebuild_version() != report.write_mark().rebuild_version())
-      map.set_rebuild_map_version(map.version());
-    store.set_rebuild_version(report.write_mark().rebuild_version());
     // A quarantine gives the same disk a new id.
     if (store.drained_disk_id() != 0 && store.drained_disk_id() != report.disk_id() &&
         !report.has_quarantined_files()) {

@@ -49,12 +49,6 @@ BlobKeys fill_stem_page(DiskReader& reader, const pb::ReadStemRequest& request,
   return {};
 }
 
-/// A reader whose map lacks a rebuild would count the answer of the disk that was replaced.
-Status check_rebuilds_known(const pb::PlacementMap& map, uint64_t map_version) {
-  if (map_version >= map.rebuild_map_version()) return {};
-  return Error{ErrorCode::kConflict, "a store has been rebuilt since map_version"};
-}
-
 }  // namespace
 
 ReadService::ReadService(Replica& replica, Repairer& repairer)
@@ -74,24 +68,16 @@ Future<Result<pb::TakeStateResponse>> ReadService::get_take_state(pb::TakeStateR
   pb::TakeStateResponse response;
   response.set_trust(
       replica_.get_group_trust(get_group_index(request.take().room_id()), Comparison::kStates));
-  response.set_incarnation(replica_.get_incarnation());
-  response.set_rebuild_version(replica_.get_rebuild_version());
-  *response.mutable_peer_histories() =
-      replica_.list_peer_histories(GroupSet().set(get_group_index(request.take().room_id())));
-  pb::WriteMark& mark = *response.mutable_write_mark() = replica_.get_write_mark();
   const auto read_record = [&](DiskReader& reader) {
     // Read first, so that a take which is sealed meanwhile is not missed by both reads.
     response.set_has_open_take(
         reader.read_record(make_take_key(TakeIndex::kOpen, to_take_id(request.take())))
             .has_value());
     *response.mutable_state() = read_state(reader, to_take_id(request.take()));
-    // The state can be from a write that has not resolved yet.
-    mark.set_write_number(read_write_number(reader, mark.incarnation()));
   };
   Status status = co_await replica_.run_read(read_record);
   if (status) status = replica_.check_epoch(request.take().room_id(), request.group_epoch());
-  if (status && request.has_map_version())
-    status = check_rebuilds_known(*replica_.get_placement().get_map(), request.map_version());
+  *response.mutable_process_numbers() = replica_.list_process_numbers(request.take().room_id());
   co_return make_response(status, std::move(response));
 }
 
@@ -101,18 +87,12 @@ Future<Result<pb::ListTakesResponse>> ReadService::list_finished_takes(
   pb::ListTakesResponse response;
   response.set_trust(replica_.get_trust());
   *response.mutable_verified_groups() =
-      to_group_indexes(replica_.get_verified_groups(Comparison::kStates));
-  response.set_rebuild_version(replica_.get_rebuild_version());
-  response.set_incarnation(replica_.get_incarnation());
-  *response.mutable_peer_histories() = replica_.list_peer_histories(replica_.get_held_groups());
-  pb::WriteMark& mark = *response.mutable_write_mark() = replica_.get_write_mark();
+      to_group_indexes(replica_.get_trust_state().get_verified_groups(Comparison::kStates));
   const auto read_keys = [&](DiskReader& reader) {
     for (std::string& key : list_sort_keys(reader, request)) response.add_sort_keys(std::move(key));
-    mark.set_write_number(read_write_number(reader, mark.incarnation()));
   };
-  Status status = co_await replica_.run_read(read_keys);
-  if (status)
-    status = check_rebuilds_known(*replica_.get_placement().get_map(), request.map_version());
+  const Status status = co_await replica_.run_read(read_keys);
+  *response.mutable_process_numbers() = replica_.list_process_numbers(replica_.get_held_groups());
   for (const pb::PlacementGroup& group : replica_.get_placement().get_map()->groups()) {
     if (group.epoch() <= request.map_version()) continue;
     co_return Error{ErrorCode::kConflict, "a placement group has moved since map_version"};
@@ -162,10 +142,8 @@ Future<Status> ReadService::read_with_repair(
     if (status && is_skipped) co_return make_no_revision_error();
     if (status && has_new_removal) {
       // The reader's quorum has not seen it, so the next one could miss it.
-      auto write = WriteReceipt::write_state(replica_.make_caller(), state);
-      const Result<WriteReceipt::Pointer> receipt = co_await write;
-      if (!receipt) co_return receipt.error();
-      co_await witness_.confirm_state(state, *receipt);
+      const QuorumCaller caller = replica_.make_caller();
+      status = co_await caller.write_state(state);
     }
     if (status && !is_state_current) continue;
     if (status)

@@ -1,6 +1,5 @@
 #pragma once
 
-#include "store/client/write_witness.h"
 #include "store/replica/repairer.h"
 
 namespace cuckoo::store {
@@ -23,7 +22,6 @@ class ReadService {
 
   Replica& replica_;
   Repairer& repairer_;
-  WriteWitness witness_{replica_.environment, replica_.get_placement()};
 };
 
 }  // namespace cuckoo::store

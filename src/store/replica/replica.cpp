@@ -1,6 +1,7 @@
 #include "store/replica/replica.h"
 
 #include "base/log.h"
+#include "store/replica/range_digests.h"
 
 namespace cuckoo::store {
 namespace {
@@ -9,6 +10,19 @@ constexpr Duration kHeartbeatInterval = 500ms;
 /// The disk is slow if no write has been faster than kSlowWriteLatency for kSlowWindow.
 constexpr Duration kSlowWriteLatency = 400ms;
 constexpr Duration kSlowWindow = 3s;
+constexpr int kMaxInitialIncarnations = 16;
+
+bool is_older(const pb::DiskVersion& left, const pb::DiskVersion& right) {
+  return std::pair(left.process_number(), left.generation()) <
+         std::pair(right.process_number(), right.generation());
+}
+
+pb::DiskVersion make_disk_version(const pb::DiskIdentity& identity, const std::string& node_id) {
+  pb::DiskVersion version;
+  version.set_process_number(get_process_number(identity.process_numbers(), node_id));
+  version.set_generation(identity.generation());
+  return version;
+}
 
 }  // namespace
 
@@ -34,20 +48,8 @@ Future<Status> Replica::await_job(uint64_t incarnation, Future<Status> job) {
 Future<Status> Replica::run_write(ChunkStore::WriteJob job) {
   const uint64_t incarnation = get_incarnation();
   write_start_times_.push_back(environment.scheduler.now());
-  const uint64_t reset_count = reset_count_;
-  const uint64_t write_number = ++started_write_number_;
-  bool has_writes = false;
-  const auto run_marked_job = [&](DiskTransaction& transaction) {
-    // After a reset, the mark would cover writes that the reset has lost.
-    if (chunk_store_.get_state().reset_count != reset_count) return;
-    job(transaction);
-    has_writes = transaction.has_writes();
-    if (has_writes) store_write_mark(transaction, incarnation, write_number);
-  };
-  auto pending_job = chunk_store_.run_write(run_marked_job);
-  Status status = co_await pending_job;
-  if (status) status = check_incarnation(incarnation);
-  if (status && has_writes) synced_write_number_ = std::max(synced_write_number_, write_number);
+  auto pending_job = await_job(incarnation, chunk_store_.run_write(std::move(job)));
+  const Status status = co_await pending_job;
   write_start_times_.pop_front();
   co_return status;
 }
@@ -69,14 +71,15 @@ Status Replica::check_writable() const {
 }
 
 bool Replica::is_ready() const {
-  if (!is_loaded() || trust_ < pb::TRUST_UNCHECKED || !check_writable()) return false;
-  return trust_ == pb::TRUST_VERIFIED || filter_unknown_fences(current_groups_).none();
+  if (!is_loaded() || trust_.get_trust() == pb::TRUST_EMPTY || !check_writable()) return false;
+  return trust_.get_trust() == pb::TRUST_VERIFIED || filter_unknown_fences(current_groups_).none();
 }
 
 bool Replica::has_joined_map() const {
   const pb::PlacementMap& map = *placement_.get_map();
   const std::optional<StoreIndex> index = find_store(map, node_id);
-  return index && map.stores(*index).first_incarnation() == incarnation_;
+  return index && map.stores(*index).first_incarnation() == incarnation_ &&
+         map.stores(*index).first_process_number() == processes_.get_number(node_id);
 }
 
 bool Replica::is_slow() const {
@@ -94,25 +97,22 @@ GroupSet Replica::get_uncounted_groups() {
   const GroupSet unverified_groups =
       get_trust() == pb::TRUST_VERIFIED
           ? GroupSet()
-          : current_groups_ & ~get_verified_groups(Comparison::kBlobs);
+          : current_groups_ & ~trust_.get_verified_groups(Comparison::kBlobs);
   return filter_unknown_fences(unverified_groups | (joined_groups_ & unsynchronized_groups_));
+}
+
+Status Replica::check_counted(RoomId room_id) {
+  if (!get_uncounted_groups()[get_group_index(room_id)]) return {};
+  return Error{ErrorCode::kUnavailable,
+               "the store has not compared the room's group with a quorum"};
 }
 
 GroupSet Replica::filter_unknown_fences(GroupSet groups) const {
   for (const uint32_t group_index : to_group_indexes(groups)) {
-    groups[group_index] =
-        fence_epochs_[group_index] != placement_.get_map()->groups(group_index).epoch();
+    const uint64_t epoch = placement_.get_map()->groups(group_index).epoch();
+    groups[group_index] = !trust_.has_compared(group_index, epoch, Comparison::kStates);
   }
   return groups;
-}
-
-void Replica::mark_fences_known(uint32_t group_index) {
-  fence_epochs_[group_index] = placement_.get_map()->groups(group_index).epoch();
-}
-
-void Replica::mark_synchronized(uint32_t group_index) {
-  synchronized_epochs_[group_index] = placement_.get_map()->groups(group_index).epoch();
-  unsynchronized_groups_.reset(group_index);
 }
 
 std::vector<std::string> Replica::get_peer_addresses(RoomId room_id) {
@@ -138,144 +138,78 @@ void Replica::set_peer_responsive(const std::string& address, bool is_responsive
   }
 }
 
-pb::Trust Replica::get_trust() {
+const TrustState& Replica::get_trust_state() {
   observe_reset();
   return trust_;
 }
 
-pb::Trust Replica::get_group_trust(uint32_t group_index, Comparison comparison) {
-  return get_verified_groups(comparison)[group_index] ? pb::TRUST_VERIFIED : trust_;
+void Replica::mark_compared(uint32_t group_index, Comparison comparison) {
+  if (!is_metadata_current_) return;
+  trust_.mark_compared(group_index, placement_.get_map()->groups(group_index).epoch(), comparison);
+  if (comparison == Comparison::kBlobs) unsynchronized_groups_.reset(group_index);
 }
 
-const GroupSet& Replica::get_verified_groups(Comparison comparison) {
-  observe_reset();
-  return verified_groups_[static_cast<size_t>(comparison)];
-}
-
-void Replica::mark_group_verified(uint32_t group_index, Comparison comparison,
-                                  bool has_skipped_replica) {
-  if (!is_metadata_current_ || trust_ == pb::TRUST_VERIFIED) return;
-  raise_rebuild_version();
-  verified_groups_[static_cast<size_t>(comparison)].set(group_index);
-  is_presumed_intact_ |= has_skipped_replica && !identity_->is_damaged() && !accepts_data_loss();
-}
-
-void Replica::forget_comparisons() {
-  verified_groups_ = {};
-  is_presumed_intact_ = false;
-  has_raised_rebuild_version_ = false;
-  synchronized_epochs_.fill(0);
-  fence_epochs_.fill(0);
-}
-
-Duration Replica::get_intact_duration() {
-  if (get_trust() < pb::TRUST_UNCHECKED || accepts_data_loss()) return {};
-  return environment.scheduler.now() - last_damaged_time_;
-}
-
-void Replica::set_trust(pb::Trust trust) {
-  if (identity_->is_damaged() || accepts_data_loss()) {
-    last_damaged_time_ = environment.scheduler.now();
-    identity_->set_damaged_incarnation(incarnation_);
-  }
-  trust_ = trust;
-  identity_->set_is_damaged(trust < pb::TRUST_UNCHECKED);
-  identity_->set_is_empty(trust == pb::TRUST_EMPTY);
-}
-
-void Replica::raise_rebuild_version() {
-  if (!is_metadata_current_ || !(identity_->is_damaged() || accepts_data_loss())) return;
-  const pb::PlacementMap& map = *placement_.get_map();
-  const std::optional<StoreIndex> index = find_store(map, node_id);
-  const uint64_t min_version = std::max(write_marks_.get_max_rebuild_version() + 1,
-                                        index ? map.stores(*index).rebuild_version() : 0);
-  // The map lists each new value under a new version, which must not cause another.
-  if (std::exchange(has_raised_rebuild_version_, true) && get_rebuild_version() >= min_version)
-    return;
-  identity_->set_rebuild_version(std::max({get_rebuild_version(), map.version(), min_version}));
-}
-
-void Replica::record_acknowledgement() {
-  has_acknowledged_write_ = true;
-  raise_rebuild_version();
+void Replica::mark_group_verified(uint32_t group_index, Comparison comparison) {
+  if (is_metadata_current_) trust_.mark_group_verified(group_index, comparison);
 }
 
 void Replica::mark_verified() {
-  if (!is_metadata_current_) return;
-  // The earlier value can be from an outdated map.
-  has_raised_rebuild_version_ = false;
-  raise_rebuild_version();
-  set_trust(pb::TRUST_VERIFIED);
-  identity_->set_accepts_data_loss(false);
+  if (!is_metadata_current_ || trust_.get_trust() == pb::TRUST_VERIFIED) return;
+  trust_.mark_verified();
+  verification_time_ = environment.scheduler.now();
+  identity_->clear_is_empty();
+  identity_->clear_initial_incarnations();
   identity_->set_node_id(node_id);
-  verified_groups_ = {};
-  write_marks_ = {.stored = std::move(write_marks_.stored)};
 }
 
-void Replica::raise_revision_floor(uint32_t revision_floor) {
-  if (revision_floor <= get_revision_floor()) return;
-  identity_->set_revision_floor(revision_floor);
+void Replica::reset_trust(pb::Trust trust) {
+  trust_ = TrustState(trust);
+  identity_->set_is_empty(trust == pb::TRUST_EMPTY);
+}
+
+std::optional<pb::DiskVersion> Replica::get_disk_version() {
+  if (get_trust() == pb::TRUST_EMPTY) return std::nullopt;
+  pb::DiskVersion version = make_disk_version(synced_identity_, node_id);
+  version.set_incarnation(incarnation_);
+  return version;
+}
+
+void Replica::observe_disk_version(const pb::DiskVersion& version) {
+  if (version.incarnation() == get_incarnation() || !is_older(observed_disk_version_, version))
+    return;
+  observed_disk_version_ = version;
+  check_for_rollback();
+}
+
+void Replica::check_for_rollback() {
+  if (!is_metadata_current_ || accepts_data_loss_ || trust_.get_trust() != pb::TRUST_RECOVERING ||
+      (identity_->node_id() == node_id && !is_older(initial_disk_version_, observed_disk_version_)))
+    return;
+  log_warning("store {} has lost synced writes: its disk is another one or older", node_id);
+  identity_->clear_initial_incarnations();
+  reset_trust(pb::TRUST_EMPTY);
+  apply_map();
+}
+
+void Replica::merge_process_numbers(const ProcessNumbers& numbers) {
+  observe_reset();
+  const uint64_t own_number = processes_.get_number(node_id);
+  if (!processes_.merge_numbers(numbers)) return;
+  if (processes_.get_number(node_id) != own_number) {
+    processes_.renew_own_number();
+    if (trust_.has_counted()) {
+      log_warning("another process has run as store {}, so this one compares its files again",
+                  node_id);
+      return start_incarnation();
+    }
+  }
   persist_metadata();
 }
 
-pb::WriteMark Replica::get_write_mark() {
-  pb::WriteMark mark;
-  if (get_trust() < pb::TRUST_UNCHECKED && !has_acknowledged_write_) return mark;
-  mark.set_incarnation(get_incarnation());
-  mark.set_write_number(synced_write_number_);
-  mark.set_rebuild_version(get_rebuild_version());
-  return mark;
-}
-
-void Replica::check_write_mark(const pb::WriteMark& mark, bool is_from_mixer) {
-  if (mark.incarnation() == get_incarnation() || mark.incarnation() == 0) return;
-  if (trust_ != pb::TRUST_VERIFIED) {
-    write_marks_.add_witnessed_mark(mark, is_from_mixer);
-    return assess_disk();
-  }
-  if (mark.rebuild_version() < get_rebuild_version()) return;
-  // A complete comparison has made up for a rollback, but not for another process with this id.
-  const bool is_of_other_process = !write_marks_.stored.contains(mark.incarnation());
-  if ((is_presumed_intact_ || is_of_other_process) && write_marks_.lacks_write(mark))
-    restart_comparison(mark);
-}
-
-void Replica::check_poll(const pb::PollChangesRequest& request) {
-  if (std::ranges::count(request.replaced_incarnations(), get_incarnation()) != 0)
-    restart_comparison(request.write_mark());
-  check_write_mark(request.write_mark(), false);
-  for (const pb::WriteMark& mark : request.kept_marks()) check_write_mark(mark, false);
-}
-
-void Replica::restart_comparison(const pb::WriteMark& mark) {
-  log_warning(
-      "store {} may lack writes that were acknowledged under its id, and compares its files with "
-      "its peers'",
-      node_id);
-  write_marks_.add_witnessed_mark(mark, false);
-  start_incarnation();
-}
-
-void Replica::assess_disk() {
-  if (!is_metadata_current_ || trust_ == pb::TRUST_VERIFIED) return;
-  // Another store's rebuild makes up for none of this store's writes.
-  const uint64_t rebuild_version = identity_->node_id() == node_id ? get_rebuild_version() : 0;
-  if (accepts_data_loss_) {
-    identity_->set_accepts_data_loss(true);
-    set_trust(pb::TRUST_UNCHECKED);
-  } else if (identity_->is_damaged()) {
-    set_trust(identity_->is_empty() ? pb::TRUST_EMPTY : pb::TRUST_DAMAGED);
-  } else if (write_marks_.is_rolled_back(rebuild_version) || get_disk_state().has_lost_writes) {
-    log_warning("store {} has lost synced writes: its disk is another one or older", node_id);
-    set_trust(pb::TRUST_DAMAGED);
-    forget_comparisons();
-    apply_map();
-    persist_metadata();
-  } else {
-    set_trust(write_marks_.has_acknowledged_mark(rebuild_version) && !accepts_data_loss()
-                  ? pb::TRUST_PRESUMED
-                  : pb::TRUST_UNCHECKED);
-  }
+void Replica::merge_revision_floor(uint32_t revision_floor) {
+  if (revision_floor <= get_revision_floor()) return;
+  identity_->set_revision_floor(revision_floor);
+  persist_metadata();
 }
 
 uint64_t Replica::get_incarnation() {
@@ -297,19 +231,19 @@ void Replica::observe_reset() {
   const uint64_t reset_count = chunk_store_.get_state().reset_count;
   if (std::exchange(reset_count_, reset_count) == reset_count) return;
   log_warning("store {} has reopened its files and compares them with its peers'", node_id);
-  write_marks_.add_witnessed_mark(get_write_mark(), trust_ >= pb::TRUST_PRESUMED);
   start_incarnation();
 }
 
 void Replica::start_incarnation() {
-  has_acknowledged_write_ = false;
+  if (trust_.get_trust() != pb::TRUST_EMPTY) {
+    observed_disk_version_ =
+        std::max(observed_disk_version_, make_disk_version(synced_identity_, node_id), is_older);
+  }
   incarnation_ = environment.random();
   incarnation_start_ = environment.scheduler.now();
-  trust_ = pb::TRUST_EMPTY;
+  trust_ = TrustState();
   if (std::exchange(is_metadata_current_, false)) accepts_data_loss_ = false;
-  synced_write_number_ = 0;
   synced_map_version_ = 0;
-  forget_comparisons();
   apply_map();
   load_metadata();
 }
@@ -317,16 +251,18 @@ void Replica::start_incarnation() {
 void Replica::apply_map() {
   if (!is_loaded()) return;
   const pb::PlacementMap& map = *placement_.get_map();
+  ProcessNumbers first_numbers;
+  for (const pb::PlacedStore& store : map.stores())
+    first_numbers[store.node_id()] = store.first_process_number();
+  merge_process_numbers(first_numbers);
   const std::optional<StoreIndex> own_index = find_store(map, node_id);
   const uint64_t first_incarnation = own_index ? map.stores(*own_index).first_incarnation() : 0;
   if (has_joined_map()) mark_verified();
-  if (own_index && is_metadata_current_ && trust_ == pb::TRUST_EMPTY &&
-      write_marks_.stored.contains(first_incarnation)) {
+  if (own_index && is_metadata_current_ && trust_.get_trust() == pb::TRUST_EMPTY &&
+      std::ranges::count(identity_->initial_incarnations(), first_incarnation) != 0) {
     // The store joined the map with this disk, and restarted before it recorded that.
-    identity_->set_rebuild_version(
-        std::max(get_rebuild_version(), map.stores(*own_index).first_map_version()));
-    set_trust(pb::TRUST_UNCHECKED);
-    assess_disk();
+    reset_trust(pb::TRUST_RECOVERING);
+    check_for_rollback();
   }
   for (uint32_t group_index = 0; group_index < kGroupCount; ++group_index) {
     const pb::PlacementGroup& group = map.groups(group_index);
@@ -336,8 +272,9 @@ void Replica::apply_map() {
     current_groups_[group_index] = is_current;
     joined_groups_[group_index] =
         std::cmp_less(set_count * kReplicaCount, group.store_indexes_size());
-    unsynchronized_groups_[group_index] = is_current && has_earlier_replicas(group) &&
-                                          synchronized_epochs_[group_index] != group.epoch();
+    unsynchronized_groups_[group_index] =
+        is_current && has_earlier_replicas(group) &&
+        !trust_.has_compared(group_index, group.epoch(), Comparison::kBlobs);
   }
   persist_metadata();
 }
@@ -350,17 +287,29 @@ Detached Replica::maintain_metadata() {
   }
 }
 
+Future<Status> Replica::migrate_disk() {
+  uint32_t next_group = 0;
+  const auto check_digests = [&](DiskReader& reader) {
+    if (has_current_digests(reader)) next_group = kGroupCount;
+  };
+  const auto rebuild_groups = [&](DiskTransaction& transaction) {
+    next_group = rebuild_digests(transaction, next_group);
+  };
+  Status status = co_await run_read(check_digests);
+  while (status && next_group < kGroupCount) status = co_await run_write(rebuild_groups);
+  co_return status;
+}
+
 Future<Status> Replica::load_metadata() {
   std::optional<std::string> identity_bytes;
   std::optional<std::string> map_bytes;
-  WriteNumbers write_numbers;
   const auto read_metadata = [&](DiskReader& reader) {
     identity_bytes = reader.read_record(kIdentityKey);
     map_bytes = reader.read_record(kStoredMapKey);
-    write_numbers = read_write_marks(reader);
   };
   const uint64_t incarnation = get_incarnation();
-  Status status = co_await run_read(read_metadata);
+  Status status = co_await migrate_disk();
+  if (status) status = co_await run_read(read_metadata);
   if (status) status = check_incarnation(incarnation);
   if (!status || is_metadata_current_) co_return status;
   pb::DiskIdentity identity;
@@ -370,17 +319,29 @@ Future<Status> Replica::load_metadata() {
     placement_.load_map(*map_bytes, accepts_data_loss_);
   }
   is_metadata_current_ = true;
-  write_marks_.stored = std::move(write_numbers);
-  identity_ = std::move(identity);
   if (!has_identity) {
-    identity_.emplace().set_disk_id(environment.random());
-    set_trust(pb::TRUST_EMPTY);
+    identity.Clear();
+    identity.set_disk_id(environment.random());
+    identity.set_is_empty(true);
   }
-  last_damaged_time_ =
-      environment.scheduler.now() - std::chrono::milliseconds(identity_->intact_duration_ms());
-  if (identity_->node_id().empty()) identity_->set_node_id(node_id);
-  if (accepts_data_loss_) log_warning("store {} accepts the loss of what its disk lacks", node_id);
-  assess_disk();
+  identity.DiscardUnknownFields();
+  if (identity.node_id().empty()) identity.set_node_id(node_id);
+  auto& incarnations = *identity.mutable_initial_incarnations();
+  if (incarnations.size() == kMaxInitialIncarnations) incarnations.erase(incarnations.begin());
+  if (!has_identity || !incarnations.empty()) incarnations.Add(incarnation_);
+  initial_disk_version_ = make_disk_version(identity, node_id);
+  processes_.merge_numbers(identity.process_numbers());
+  processes_.renew_own_number();
+  identity_ = std::move(identity);
+  if (accepts_data_loss_) {
+    log_warning("store {} accepts the loss of what its disk lacks", node_id);
+    identity_->set_node_id(node_id);
+  }
+  reset_trust(identity_->is_empty() && !accepts_data_loss_ ? pb::TRUST_EMPTY
+                                                           : pb::TRUST_RECOVERING);
+  check_for_rollback();
+  if (get_disk_state().has_lost_writes)
+    log_warning("store {} has dropped the end of its index log, which is incomplete", node_id);
   apply_map();
   co_return status;
 }
@@ -389,7 +350,7 @@ Future<> Replica::persist_metadata() {
   observe_reset();
   if (!is_metadata_current_) co_return {};
   identity_->set_generation(identity_->generation() + 1);
-  identity_->set_intact_duration_ms((environment.scheduler.now() - last_damaged_time_) / 1ms);
+  *identity_->mutable_process_numbers() = processes_.get_numbers();
   if (placement_.is_cluster_confirmed()) {
     identity_->set_secret_cluster_id(options.cluster_id);
     placement_.set_secret_cluster_id(options.cluster_id, options.secret_cluster_ids);

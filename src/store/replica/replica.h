@@ -1,15 +1,12 @@
 #pragma once
 
-#include <array>
 #include <deque>
 #include <set>
 
-#include "store/client/quorum.h"
-#include "store/replica/peer_histories.h"
-#include "store/replica/request_gate.h"
+#include "store/replica/process_registry.h"
 #include "store/replica/store_node.h"
 #include "store/replica/take_table.h"
-#include "store/replica/write_marks.h"
+#include "store/replica/trust_state.h"
 
 namespace cuckoo::store {
 
@@ -19,12 +16,6 @@ Result<Response> make_response(const Status& status, Response response = {}) {
   if (!status) return status.error();
   return response;
 }
-
-/// How much of a group a restarted store has copied from its peers.
-enum class Comparison {
-  kStates,  ///< The take states, which reads need.
-  kBlobs,   ///< Also the blobs that no manifest lists, which seals and moves need.
-};
 
 /// What the services of one store node share: its disk, its view of the placement map, and how far
 /// its contents can be trusted.
@@ -36,18 +27,13 @@ class Replica {
   const Environment environment;
   const std::string node_id;
   const StoreOptions options;
-  RequestGate request_gate{environment.scheduler};
-  PeerHistories peer_histories;
 
   /// Registers `method` as the handler of Request. It is called only once is_loaded().
   template <typename Service, typename Response, typename Request>
   void add_handler(Service& service, Future<Result<Response>> (Service::*method)(Request)) {
     environment.transport.set_handler<Request>([this, &service, method](Request request) {
       if (!is_loaded()) return make_ready_future<Result<Response>>(make_no_map_error());
-      // A synced chunk is a true answer of any process.
-      if (request_gate.admit_request() || std::is_same_v<Request, pb::AppendRequest>)
-        return (service.*method)(std::move(request));
-      return handle_after_gate(service, method, std::move(request));
+      return (service.*method)(std::move(request));
     });
   }
 
@@ -68,15 +54,17 @@ class Replica {
   void keep_quarantined_files() {
     if (is_metadata_current_) identity_->set_keeps_quarantined_files(true);
   }
-  /// Stores it in the disk's identity, which the next quarantine discards.
-  void record_quarantine(pb::Quarantine quarantine) {
-    if (is_metadata_current_) *identity_->mutable_quarantine() = std::move(quarantine);
+  /// Records that the disk has heard of every take in those files. The next quarantine discards it.
+  void mark_quarantine_compared(uint64_t quarantine_id) {
+    if (is_metadata_current_) identity_->set_compared_quarantine_id(quarantine_id);
   }
 
   /// True once the disk's metadata is read and a placement map of its cluster is known.
   [[nodiscard]] bool is_loaded() const {
     return identity_ && placement_.get_map() && !placement_.is_foreign();
   }
+  /// False from a reset until the disk's metadata is read again.
+  [[nodiscard]] bool is_metadata_current() const { return is_metadata_current_; }
   [[nodiscard]] bool is_ready() const;
   /// True if the store entered the placement map in this incarnation. Requires is_loaded().
   [[nodiscard]] bool has_joined_map() const;
@@ -93,8 +81,11 @@ class Replica {
   [[nodiscard]] const GroupSet& get_unsynchronized_groups() const { return unsynchronized_groups_; }
   /// Groups in which this store may have missed a fence, so that its acknowledgements do not count.
   GroupSet get_uncounted_groups();
-  void mark_fences_known(uint32_t group_index);
-  void mark_synchronized(uint32_t group_index);
+  /// Fails with kUnavailable if the room's group is one of those.
+  Status check_counted(RoomId room_id);
+  /// Groups that have no read quorum, as far as this store's polls show.
+  [[nodiscard]] const GroupSet& get_waiting_groups() const { return waiting_groups_; }
+  void set_waiting_groups(const GroupSet& groups) { waiting_groups_ = groups; }
 
   /// Addresses of the room's other holders, the responsive ones first. Includes lost ones: giving
   /// up on both a corrupt copy and a lost store's would write off two replicas.
@@ -102,30 +93,40 @@ class Replica {
   [[nodiscard]] const std::set<std::string>& get_unresponsive_addresses() const {
     return unresponsive_addresses_;
   }
-  [[nodiscard]] auto list_peer_histories(const GroupSet& groups) const {
-    return peer_histories.list_histories(*placement_.get_map(), groups);
-  }
   void set_peer_responsive(const std::string& address, bool is_responsive);
 
-  /// The trust in every group but those of get_verified_groups().
-  pb::Trust get_trust();
-  pb::Trust get_group_trust(uint32_t group_index, Comparison comparison);
-  /// The groups in which the store is verified already. Empty once the whole store is.
-  const GroupSet& get_verified_groups(Comparison comparison);
-  /// If the comparison `has_skipped_replica`, a write mark that arrives later can undo this.
-  void mark_group_verified(uint32_t group_index, Comparison comparison, bool has_skipped_replica);
-  /// True from a start with StoreOptions::accepts_data_loss until the store is verified.
-  [[nodiscard]] bool accepts_data_loss() const { return identity_->accepts_data_loss(); }
-  /// For how long the store has run without a known loss of writes.
-  Duration get_intact_duration();
-  /// Changes with each known loss of writes.
-  [[nodiscard]] uint64_t get_damaged_incarnation() const {
-    return identity_->damaged_incarnation();
+  const TrustState& get_trust_state();
+  pb::Trust get_trust() { return get_trust_state().get_trust(); }
+  pb::Trust get_group_trust(uint32_t group_index, Comparison comparison) {
+    return get_trust_state().get_group_trust(group_index, comparison);
   }
+  /// Records a comparison with a quorum of the group's present replica sets.
+  void mark_compared(uint32_t group_index, Comparison comparison);
+  void mark_group_verified(uint32_t group_index, Comparison comparison);
   void mark_verified();
-  [[nodiscard]] uint64_t get_rebuild_version() const { return identity_->rebuild_version(); }
+  /// Requires TRUST_VERIFIED.
+  [[nodiscard]] Time get_verification_time() const { return verification_time_; }
+  /// Returns what this disk has synced, or nothing with TRUST_EMPTY.
+  std::optional<pb::DiskVersion> get_disk_version();
+  /// Lowers TRUST_RECOVERING to TRUST_EMPTY if the disk is older than `version`, which another node
+  /// has seen. A second disk that has lost writes then stops the group instead of losing them.
+  void observe_disk_version(const pb::DiskVersion& version);
+
+  [[nodiscard]] const ProcessRegistry& get_processes() const { return processes_; }
+  /// For a response that counts in a quorum of `groups`. Call it after the disk job.
+  [[nodiscard]] ProcessNumbers list_process_numbers(const GroupSet& groups) const {
+    return processes_.list_numbers(*placement_.get_map(), groups);
+  }
+  [[nodiscard]] ProcessNumbers list_process_numbers(RoomId room_id) const {
+    return list_process_numbers(GroupSet().set(get_group_index(room_id)));
+  }
+  /// Starts writing them to the disk. Starts a new incarnation if they show that another process
+  /// has replaced this one.
+  void merge_process_numbers(const ProcessNumbers& numbers);
+
   [[nodiscard]] uint32_t get_revision_floor() const { return identity_->revision_floor(); }
-  void raise_revision_floor(uint32_t revision_floor);
+  /// Takes over a peer's, which only an earlier version can have set.
+  void merge_revision_floor(uint32_t revision_floor);
   /// Random. Changes when the disk is reset.
   uint64_t get_incarnation();
   /// Fails if the disk has been reset since get_incarnation() returned `incarnation`.
@@ -133,43 +134,18 @@ class Replica {
   /// Ends a request of several disk jobs: fails if the disk was reset or the group moved meanwhile.
   Status check_unchanged(uint64_t incarnation, RoomId room_id, uint64_t group_epoch);
   [[nodiscard]] Time get_incarnation_start() const { return incarnation_start_; }
-
-  /// Call it before a response that a writer counts.
-  void record_acknowledgement();
-  /// Covers every write that has resolved. Empty while a damaged store has acknowledged nothing:
-  /// other nodes then keep their earlier mark, which the intact disk, if it returns, still has.
-  pb::WriteMark get_write_mark();
-  /// Lowers the trust to TRUST_DAMAGED if the disk lacks `mark`, which another node has seen.
-  /// Otherwise a mixer's mark of an earlier incarnation raises it to TRUST_PRESUMED. Ignores a mark
-  /// from before the disk's last rebuild.
-  void check_write_mark(const pb::WriteMark& mark, bool is_from_mixer);
-  /// Checks the marks of `request`, and starts a new incarnation if it lists this one as replaced.
-  void check_poll(const pb::PollChangesRequest& request);
-  /// Starts a new incarnation, which is damaged if the disk lacks `mark`.
-  void restart_comparison(const pb::WriteMark& mark);
   /// Has generation 0 until the identity is synced.
   [[nodiscard]] const pb::DiskIdentity& get_synced_identity() const { return synced_identity_; }
 
  private:
-  template <typename Service, typename Response, typename Request>
-  Future<Result<Response>> handle_after_gate(Service& service,
-                                             Future<Result<Response>> (Service::*method)(Request),
-                                             Request request) {
-    if constexpr (std::is_same_v<Request, pb::PollChangesRequest>) check_poll(request);
-    co_await request_gate.wait_until_open();
-    auto response = (service.*method)(std::move(request));
-    co_return co_await response;
-  }
-
   Detached maintain_metadata();
   Future<Status> load_metadata();
   Future<> persist_metadata();
-  /// Derives the trust of a store that is not verified from its disk and the marks.
-  void assess_disk();
-  void forget_comparisons();
-  /// Call it before a damaged disk's answers count.
-  void raise_rebuild_version();
-  void set_trust(pb::Trust trust);
+  /// Computes the range digests of a disk that lacks them.
+  Future<Status> migrate_disk();
+  /// Forgets every comparison. `trust` is not TRUST_VERIFIED.
+  void reset_trust(pb::Trust trust);
+  void check_for_rollback();
   [[nodiscard]] GroupSet filter_unknown_fences(GroupSet groups) const;
   /// Starts a new incarnation if the disk has been reset.
   void observe_reset();
@@ -181,22 +157,16 @@ class Replica {
   uint64_t reset_count_;
   uint64_t incarnation_;
   Time incarnation_start_;
-  pb::Trust trust_ = pb::TRUST_EMPTY;
-  /// By Comparison.
-  std::array<GroupSet, 2> verified_groups_;
-  /// A group was verified on the presumption that the disk has lost nothing.
-  bool is_presumed_intact_ = false;
-  bool has_acknowledged_write_ = false;
-  bool has_raised_rebuild_version_ = false;
-  Time last_damaged_time_;
+  TrustState trust_;
+  Time verification_time_;
+  ProcessRegistry processes_{node_id, environment.random};
+  /// The disk's when this incarnation read it, and the newest that is known of an earlier one.
+  pb::DiskVersion initial_disk_version_;
+  pb::DiskVersion observed_disk_version_;
   std::optional<pb::DiskIdentity> identity_;
   pb::DiskIdentity synced_identity_;
-  /// False from a reset until the metadata is read again.
   bool is_metadata_current_ = false;
   bool accepts_data_loss_ = options.accepts_data_loss;
-  WriteMarks write_marks_;
-  uint64_t started_write_number_ = 0;
-  uint64_t synced_write_number_ = 0;
   uint64_t synced_map_version_ = 0;
 
   std::deque<Time> write_start_times_;
@@ -208,9 +178,7 @@ class Replica {
   /// Current groups with an earlier replica set that lacks this store.
   GroupSet joined_groups_;
   GroupSet unsynchronized_groups_;
-  std::array<uint64_t, kGroupCount> synchronized_epochs_{};
-  /// The epochs at which the groups' take states were copied from a read quorum.
-  std::array<uint64_t, kGroupCount> fence_epochs_{};
+  GroupSet waiting_groups_;
   std::set<std::string> unresponsive_addresses_;
   PlacementCache placement_;
 };

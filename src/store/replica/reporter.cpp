@@ -41,7 +41,6 @@ Reporter::Reporter(Replica& replica, const Repairer& repairer, const Synchronize
   report_.set_is_cluster_initialized(replica.options.is_cluster_initialized &&
                                      !replica.options.accepts_data_loss);
   report_.set_accepts_data_loss(replica.options.accepts_data_loss);
-  replica.request_gate.set_check([this] { return check_for_replacement(); });
   report_periodically();
 }
 
@@ -51,6 +50,7 @@ Detached Reporter::report_periodically() {
   const std::string key = kStoreReportPrefix + replica_.node_id;
   // Of the report in etcd, if that is known.
   std::optional<cluster::Revision> revision;
+  bool has_read_report = false;
   for (Duration interval = kFirstReportInterval;;
        interval = std::min(2 * interval, kReportInterval)) {
     co_await scheduler.sleep_for(interval);
@@ -58,8 +58,7 @@ Detached Reporter::report_periodically() {
       const auto entry = co_await key_value_store.get(key);
       if (entry) {
         revision = entry->revision;
-        check_last_report(*entry);
-        report_.set_was_verified(has_verified_report(entry->value));
+        if (!std::exchange(has_read_report, true)) check_last_report(*entry);
       }
     }
     // The generation advances only while the disk syncs, so a failing disk makes the store absent.
@@ -73,24 +72,15 @@ Detached Reporter::report_periodically() {
                                       .puts = {{key, report_.SerializeAsString()}}};
     const auto result = co_await key_value_store.commit(update);
     revision = result ? std::optional(*result) : std::nullopt;
-    if (!result) continue;
-    previous_node_incarnation_ = report_.node_incarnation();
-    if (report_.trust() == pb::TRUST_VERIFIED) report_.set_was_verified(true);
   }
 }
 
 void Reporter::check_last_report(const cluster::KeyValue& entry) {
   pb::StoreReport report;
-  report.ParseFromString(entry.value);
-  const bool is_first = !previous_node_incarnation_;
-  if (is_first) previous_node_incarnation_ = report.node_incarnation();
-  if (entry.revision == 0 || report.node_incarnation() == report_.node_incarnation()) return;
-  *report_.mutable_write_mark() = report.write_mark();
-  // Another process has used this id since this one started.
-  if (report.node_incarnation() != previous_node_incarnation_)
-    return replica_.restart_comparison(report.write_mark());
-  replica_.check_write_mark(report.write_mark(), false);
-  if (is_first && replica_.get_trust() == pb::TRUST_EMPTY) {
+  if (entry.revision == 0 || !report.ParseFromString(entry.value)) return;
+  const bool is_empty = replica_.get_trust() == pb::TRUST_EMPTY;
+  replica_.observe_disk_version(report.disk_version());
+  if (is_empty) {
     log_warning(
         "store {} has run before, but its data_dir is empty: it waits for its peers' copies. "
         "Check the mount (docs/runbooks/store-down.md)",
@@ -98,48 +88,11 @@ void Reporter::check_last_report(const cluster::KeyValue& entry) {
   }
 }
 
-Future<Status> Reporter::check_for_replacement() {
-  const std::optional<uint64_t> known_incarnation = previous_node_incarnation_;
-  const std::string key = kStoreReportPrefix + replica_.node_id;
-  const auto entry = co_await replica_.environment.key_value_store.get(key);
-  if (!entry) co_return entry.error();
-  // Otherwise this process has reported meanwhile, and the entry can be its predecessor's.
-  if (known_incarnation == previous_node_incarnation_) check_last_report(*entry);
-  co_return Status();
-}
-
 void Reporter::delete_quarantine_if_redundant(uint64_t quarantine_id, bool is_rebuilt) {
-  const pb::DiskIdentity& identity = replica_.get_synced_identity();
-  if (quarantine_id != 0 && synchronizer_.have_peers_stayed_intact()) {
-    replica_.record_quarantine(synchronizer_.describe_quarantine(quarantine_id));
-    if (is_rebuilt) replica_.delete_quarantined_files(quarantine_id);
-  } else if (is_rebuilt && identity.has_quarantine() &&
-             synchronizer_.are_peers_unchanged(identity.quarantine())) {
-    replica_.delete_quarantined_files(identity.quarantine().id());
-  } else if (quarantine_id != 0 && !identity.has_quarantine() && !is_rebuilt) {
-    record_quarantine_from_reports(quarantine_id);
-  }
-}
-
-Detached Reporter::record_quarantine_from_reports(uint64_t quarantine_id) {
-  const uint64_t incarnation = replica_.get_incarnation();
-  const auto snapshot = co_await read_placement_snapshot(replica_.environment.key_value_store);
-  if (!snapshot || !replica_.is_loaded() || !replica_.check_incarnation(incarnation) ||
-      synchronizer_.was_peer_removed())
-    co_return;
-  const Duration age = replica_.environment.scheduler.now() - replica_.get_incarnation_start();
-  pb::Quarantine quarantine;
-  quarantine.set_id(quarantine_id);
-  for (const pb::PlacedStore& store : replica_.get_placement().get_map()->stores()) {
-    if (store.node_id() == replica_.node_id) continue;
-    const auto report = snapshot->reports.find(store.node_id());
-    if (report == snapshot->reports.end() ||
-        std::chrono::milliseconds(report->second.intact_duration_ms()) <= age)
-      co_return;
-    (*quarantine.mutable_damaged_incarnations())[store.node_id()] =
-        report->second.damaged_incarnation();
-  }
-  replica_.record_quarantine(std::move(quarantine));
+  if (quarantine_id != 0 && synchronizer_.have_peers_stayed_verified())
+    replica_.mark_quarantine_compared(quarantine_id);
+  const uint64_t compared_id = replica_.get_synced_identity().compared_quarantine_id();
+  if (is_rebuilt && compared_id != 0) replica_.delete_quarantined_files(compared_id);
 }
 
 Future<Status> Reporter::update_report() {
@@ -151,11 +104,12 @@ Future<Status> Reporter::update_report() {
   report.set_has_quarantined_files(disk.has_quarantined_files);
   report.set_trust(replica_.get_trust());
   report.set_incarnation(replica_.get_incarnation());
-  if (const pb::WriteMark mark = replica_.get_write_mark(); mark.incarnation() != 0)
-    *report.mutable_write_mark() = mark;
+  report.set_process_number(replica_.get_processes().get_number(replica_.node_id));
+  report.clear_disk_version();
+  if (const auto version = replica_.get_disk_version()) *report.mutable_disk_version() = *version;
+  const auto& waiting_counts = synchronizer_.get_waiting_group_counts();
+  *report.mutable_waiting_group_counts() = {waiting_counts.begin(), waiting_counts.end()};
   report.set_disk_id(replica_.get_synced_identity().disk_id());
-  report.set_damaged_incarnation(replica_.get_damaged_incarnation());
-  report.set_intact_duration_ms(replica_.get_intact_duration() / 1ms);
   report.set_generation(replica_.get_synced_identity().generation());
   report.set_map_version(replica_.get_placement().get_version());
   report.set_repaired_bytes(repairer_.get_copied_bytes());

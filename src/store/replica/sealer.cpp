@@ -95,30 +95,21 @@ Future<Status> Sealer::attempt_seal(TakeId take_id, WriterDeclaration declaratio
       decision = co_await choose_manifest(take_id, *seal_key, declaration);
     if (decision.has_error(ErrorCode::kConflict)) break;
     if (!decision) co_return decision.error();
-    auto write = WriteReceipt::write_state(replica_.make_caller(), decision->state);
-    const Result<WriteReceipt::Pointer> receipt = co_await write;
-    if (!receipt) co_return receipt.error();
+    const QuorumCaller caller = replica_.make_caller();
+    const Status status = co_await caller.write_state(decision->state);
+    if (!status) co_return status;
     ++sealed_take_count_;
-    Promise<> copy_promise;
-    Future<> mark_copy = copy_promise.get_future();
-    Future<> deletion =
-        delete_seal_key(*seal_key, decision->state, *receipt, std::move(copy_promise));
-    if (mark_copier_.has_keepers()) co_await mark_copy;
+    Future<> deletion = delete_seal_key(*seal_key, decision->state);
     if (!decision->is_inherited) co_return Status();
     co_await deletion;
   }
   co_return make_contention_error();
 }
 
-Future<> Sealer::delete_seal_key(SealKey seal_key, pb::TakeState state,
-                                 WriteReceipt::Pointer receipt, Promise<> copy_promise) {
-  co_await receipt->wait_for_third_replica(replica_.environment.scheduler);
-  co_await receipt->copy_marks_to_keepers(mark_copier_);
-  copy_promise.resolve({});
+Future<> Sealer::delete_seal_key(SealKey seal_key, pb::TakeState state) {
   // The condition protects the decision of a later revision. If this fails, the next attempt or a
   // sweep repeats it.
   cluster::Transaction deletion{.conditions = {{seal_key.name, seal_key.revision}},
-                                .puts = receipt->list_mark_puts(),
                                 .deletes = {seal_key.name}};
   if (state.revision() > 1) {
     const Status status = co_await cluster::add_revision_event(
@@ -308,9 +299,7 @@ Future<Result<pb::TakeState>> Sealer::decide_manifest(const FencedTake& fenced,
   add_users(sealed.manifest, previous, state);
   log_stems_without_user(sealed.manifest, state);
   cluster::Transaction decision;
-  // A recovered first revision at the floor can succeed a hidden one that was announced. A take
-  // that its mixer is still sealing has not been announced.
-  if (state.revision() > get_revision(previous) && (is_readable(previous) || state.is_recovered()))
+  if (is_readable(previous) && state.revision() > get_revision(previous))
     decision.puts.push_back({cluster::get_revision_key(take_id, state.revision()), ""});
   status = co_await update_seal_key(seal_key, decision);
   co_return make_response(status, std::move(state));
@@ -336,13 +325,8 @@ Future<Result<Sealer::FencedTake>> Sealer::fence_replicas(TakeId take_id, uint64
   auto request = make_take_message<pb::FenceRequest>(take_id);
   request.set_group_epoch(group.epoch());
   request.set_seal_id(seal_id);
-  // Two current replicas must be fenced even if the others are lost, as those may still be running.
   const auto is_sufficient = [&group](const pb::PlacementMap& map, const auto& answers) {
-    const std::vector<Vote> votes = get_votes(map, answers);
-    const size_t fenced_count = std::ranges::count_if(get_replicas(group), [&](StoreIndex index) {
-      return std::ranges::count(votes, index, &Vote::store_index) != 0;
-    });
-    return fenced_count >= kWriteQuorum && has_read_quorum(map, group, votes, pb::TRUST_VERIFIED);
+    return has_read_quorum(group, get_votes(map, answers));
   };
   auto round =
       caller.call_stores<pb::TakeStateResponse>(get_holders(group), request, is_sufficient);
@@ -379,7 +363,7 @@ Future<Status> Sealer::propose_manifest(const FencedTake& fenced, const SealedTa
   co_return co_await caller.write_to_quorum(take_id.room_id, request);
 }
 
-Future<Result<pb::Empty>> Sealer::accept_proposal(pb::ProposeRequest request) {
+Future<Result<pb::WriteResponse>> Sealer::accept_proposal(pb::ProposeRequest request) {
   const TakeId take_id = to_take_id(request.take());
   const auto sealed = parse_manifest_blob(request.manifest_blob(), take_id, request.manifest_id());
   if (!sealed) co_return Error{ErrorCode::kInvalidArgument, "manifest_blob is malformed"};
@@ -403,8 +387,7 @@ Future<Result<pb::Empty>> Sealer::accept_proposal(pb::ProposeRequest request) {
   };
   const uint64_t incarnation = replica_.get_incarnation();
   Status status = replica_.check_epoch(take_id.room_id, request.group_epoch());
-  if (status && replica_.get_uncounted_groups()[get_group_index(take_id.room_id)])
-    status = Error{ErrorCode::kUnavailable, "the store may have missed a fence of the take"};
+  if (status) status = replica_.check_counted(take_id.room_id);
   if (status) status = co_await replica_.run_write(write_manifest);
   if (status && !missing_keys.empty()) {
     if (!can_copy) co_return Error{ErrorCode::kNoCapacity, "the store's disk is full"};
@@ -414,7 +397,9 @@ Future<Result<pb::Empty>> Sealer::accept_proposal(pb::ProposeRequest request) {
   if (status)
     status = replica_.check_unchanged(incarnation, take_id.room_id, request.group_epoch());
   if (status && is_outranked) co_return make_contention_error();
-  co_return make_response<pb::Empty>(status);
+  pb::WriteResponse response;
+  *response.mutable_process_numbers() = replica_.list_process_numbers(take_id.room_id);
+  co_return make_response(status, std::move(response));
 }
 
 }  // namespace cuckoo::store

@@ -1,6 +1,5 @@
 #pragma once
 
-#include "store/client/write_receipt.h"
 #include "store/replica/take_assembler.h"
 
 namespace cuckoo::store {
@@ -49,7 +48,7 @@ class Sealer {
   };
 
   Future<Result<pb::Empty>> handle_seal_request(pb::SealRequest request);
-  Future<Result<pb::Empty>> accept_proposal(pb::ProposeRequest request);
+  Future<Result<pb::WriteResponse>> accept_proposal(pb::ProposeRequest request);
 
   Future<Status> attempt_seal(TakeId take_id, WriterDeclaration declaration);
   Future<Result<SealKey>> open_seal_key(std::string name);
@@ -78,15 +77,12 @@ class Sealer {
                                                     SealKey& seal_key);
   Future<Result<Decision>> choose_manifest(TakeId take_id, SealKey& seal_key,
                                            WriterDeclaration declaration);
-  /// Also records the write marks of `receipt`, which is that of writing `state`. Resolves
-  /// `copy_promise` once it has copied them to a keeper.
-  Future<> delete_seal_key(SealKey seal_key, pb::TakeState state, WriteReceipt::Pointer receipt,
-                           Promise<> copy_promise);
+  /// Call it once two replicas have `state`.
+  Future<> delete_seal_key(SealKey seal_key, pb::TakeState state);
 
   Replica& replica_;
   Repairer& repairer_;
   TakeAssembler assembler_{replica_, repairer_};
-  MarkCopier mark_copier_{replica_.environment, replica_.get_placement()};
   std::map<TakeId, std::vector<Promise<Status>>> attempts_;
   uint64_t sealed_take_count_ = 0;
   uint64_t opened_key_count_ = 0;

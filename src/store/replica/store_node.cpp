@@ -18,7 +18,7 @@ class ReplicatedStoreNode final : public StoreNode {
       : transport_(environment, directory.get_self().id()),
         replica_(transport_.get_environment(), directory.get_self().id(), chunk_store, options),
         change_feed_(replica_, directory),
-        synchronizer_(replica_, repairer_, directory),
+        synchronizer_(replica_, repairer_),
         reporter_(replica_, repairer_, synchronizer_, directory.get_self()),
         placement_controller_(environment, directory, replica_, synchronizer_, options) {
     hand_off_takes(replica_, reporter_.get_last_report().store().address());
@@ -41,14 +41,24 @@ class ReplicatedStoreNode final : public StoreNode {
                sealer_.get_sealed_take_count());
     add_metric("repaired_bytes_total", "Bytes copied from other stores.",
                repairer_.get_copied_bytes());
+    add_metric("compared_states_total",
+               "Take states fetched because their range's digest differed.",
+               synchronizer_.get_compared_state_count());
     add_metric("corrupt_blobs_total", "Corrupt, truncated or unreadable blobs found.",
                repairer_.get_corrupt_blob_count());
     add_metric("scrub_passes_total", "Completed verifications of the whole disk.",
                scrubber_.get_pass_count());
     add_metric("incomplete_takes", "Finished takes that wait for repair, at most 100 per group.",
                report.incomplete_take_count());
-    add_metric("trust", "-2: empty disk, -1: rolled back, 0 or 1: restarted, 2: caught up.",
-               report.trust());
+    add_metric("trust", "-2: empty or older disk, 0: recovering, 2: verified.", report.trust());
+    for (const auto& [node_id, group_count] : report.waiting_group_counts()) {
+      add_metric("waiting_groups", "Placement groups without a quorum until awaited_store returns.",
+                 group_count);
+      metrics.back().labels = {{"awaited_store", node_id}};
+    }
+    add_metric("unproven_groups",
+               "Groups verified in the last hour with one empty and one unverified replica.",
+               synchronizer_.count_unproven_groups());
     add_metric("quarantined", "1 while a damaged-* directory keeps user erasures incomplete.",
                replica_.get_disk_state().has_quarantined_files);
     add_metric("groups", "Placement groups that write to this store.",
@@ -64,6 +74,7 @@ class ReplicatedStoreNode final : public StoreNode {
   BlobService blob_service_{replica_};
   FenceService fence_service_{replica_};
   ChangeFeed change_feed_;
+  ComparisonService comparison_service_{replica_};
   Repairer repairer_{replica_};
   Scrubber scrubber_{replica_, repairer_, blob_service_};
   Synchronizer synchronizer_;

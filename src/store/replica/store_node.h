@@ -14,8 +14,8 @@ struct StoreOptions {
   Duration retention = 0s;
   /// A store silent for this long has its placement groups moved to other stores.
   Duration absent_timeout = 15s;
-  /// A store silent for this long is no longer waited for, unless a second replica is damaged, or
-  /// lost too.
+  /// A store silent for this long leaves the map once no group needs it, unless a second replica of
+  /// one of its groups is lost too.
   Duration lost_timeout = 5min;
   double repair_bytes_per_second = 100e6;
   /// The scrubber reads at this rate plus twice that of appends.

@@ -1,10 +1,7 @@
 #pragma once
 
-#include "cluster/node_directory.h"
-#include "store/client/mark_recorder.h"
-#include "store/replica/etcd_evidence.h"
-#include "store/replica/mark_keeper.h"
 #include "store/replica/repairer.h"
+#include "store/replica/state_comparison.h"
 
 namespace cuckoo::store {
 
@@ -14,20 +11,20 @@ namespace cuckoo::store {
 /// quorum.
 class Synchronizer {
  public:
-  Synchronizer(Replica& replica, Repairer& repairer, const cluster::NodeDirectory& directory);
+  Synchronizer(Replica& replica, Repairer& repairer);
 
   /// The latest retention cutoff that a peer reports, or 0.
   [[nodiscard]] int64_t get_peer_retention_cutoff_unix_ms() const;
-  /// True if no peer has been damaged or removed since this incarnation started. The
-  /// peers then have a second copy of everything that was saved on this store before.
-  [[nodiscard]] bool have_peers_stayed_intact() const;
-  /// True if a peer has left the placement map since this incarnation started.
-  [[nodiscard]] bool was_peer_removed() const;
-  /// Requires have_peers_stayed_intact().
-  [[nodiscard]] pb::Quarantine describe_quarantine(uint64_t quarantine_id) const;
-  /// True if each peer of `quarantine` has answered this incarnation as verified, and has not been
-  /// damaged since.
-  [[nodiscard]] bool are_peers_unchanged(const pb::Quarantine& quarantine) const;
+  /// True if this store is verified, and every peer was from before this incarnation until then.
+  /// The store then knows every take that was saved on it before, whatever the peers' disks lose.
+  [[nodiscard]] bool have_peers_stayed_verified() const;
+  /// By node id, how many of this store's groups have no quorum without that store.
+  [[nodiscard]] const std::map<std::string, uint32_t>& get_waiting_group_counts() const {
+    return waiting_group_counts_;
+  }
+  /// The groups that were recently verified by a quorum that depends_on_unverified_disk().
+  [[nodiscard]] size_t count_unproven_groups() const;
+  [[nodiscard]] uint64_t get_compared_state_count() const { return compared_state_count_; }
   /// According to the peer's last answer to a poll.
   [[nodiscard]] bool is_peer_disconnected_from_etcd(const std::string& node_id) const;
   /// When the last poll that `store` answered at its address was sent.
@@ -37,9 +34,10 @@ class Synchronizer {
   /// A completed scan of one group on one peer.
   struct GroupScan {
     uint64_t epoch = 0;
-    pb::Trust trust = pb::TRUST_DAMAGED;
+    pb::Trust trust = pb::TRUST_EMPTY;
     Time start_time = Time::min();
-    bool accepts_data_loss = false;
+    /// The scan counts only while these are the newest numbers of this store and of the peer.
+    std::pair<uint64_t, uint64_t> process_numbers;
   };
 
   using GroupScans = std::array<GroupScan, kGroupCount>;
@@ -50,9 +48,11 @@ class Synchronizer {
     /// The round of follow_peers() that started the last poll, or 0.
     uint64_t poll_round = 0;
     pb::PollChangesResponse last_poll;
-    /// The peer was verified between these times.
-    Time intact_start_time = Time::max();
-    Time intact_end_time = Time::min();
+    pb::DiskVersion disk_version;
+    /// When the last answered poll was sent.
+    Time answer_time = Time::min();
+    /// The peer has been verified from then until answer_time.
+    Time verification_time = Time::max();
     /// The take states are copied.
     GroupScans state_scans;
     /// The blobs of the open takes are copied too.
@@ -66,34 +66,30 @@ class Synchronizer {
   Detached synchronize_peer(Peer& peer, pb::PlacedStore store);
   Future<Status> poll_peer(Peer& peer, std::string node_id);
   [[nodiscard]] GroupSet select_groups(const Peer& peer, StoreIndex peer_index) const;
-  Future<Status> copy_states(const Peer& peer, pb::ScanStatesRequest& request,
-                             std::vector<TakeId>& open_takes);
   /// Only this store's groups count.
   [[nodiscard]] bool has_group_moved_since(const pb::PlacementMap& map) const;
   /// Returns the groups of the takes that it could not copy.
   Future<GroupSet> pull_takes(const Peer& peer, std::vector<TakeId> take_ids, MapPointer map);
-  Future<Status> scan_peer(Peer& peer, GroupSet groups);
-  Future<Status> merge_page(const google::protobuf::RepeatedPtrField<pb::TakeState>& states);
+  Future<Status> scan_peer(Peer& peer, std::string node_id, GroupSet groups);
+  /// The newest numbers of this store and of store `node_id`.
+  [[nodiscard]] std::pair<uint64_t, uint64_t> get_process_numbers(const std::string& node_id) const;
   [[nodiscard]] Time get_settle_time() const;
   /// This store's vote, and those of the scans since `earliest_start`, of `epoch` if that is given.
   [[nodiscard]] std::vector<Vote> list_votes(uint32_t group_index, Comparison comparison,
                                              Time earliest_start,
                                              std::optional<uint64_t> epoch = {}) const;
-  /// Returns the placement map, in which an unregistered store is also absent once it has been
-  /// silent since this incarnation started, for nearly absent_timeout. A new leader notices that
-  /// late.
-  [[nodiscard]] MapPointer get_map_with_silent_peers() const;
-  void update_group_trust(const pb::PlacementMap& map, uint32_t group_index, Comparison comparison);
+  void update_group_trust(uint32_t group_index, Comparison comparison);
   void update_trust();
+  void update_waiting_groups();
 
   Replica& replica_;
   Repairer& repairer_;
-  const cluster::NodeDirectory& directory_;
-  EtcdEvidence evidence_{replica_};
-  MarkKeeper mark_keeper_{replica_};
-  MarkRecorder mark_recorder_{replica_.environment};
   std::map<std::string, Peer> peers_;
   Time last_peer_removal_time_ = Time::min();
+  std::map<std::string, uint32_t> waiting_group_counts_;
+  uint64_t compared_state_count_ = 0;
+  GroupSet unproven_groups_;
+  Time last_unproven_time_ = Time::min();
 };
 
 }  // namespace cuckoo::store

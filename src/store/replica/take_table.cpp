@@ -1,5 +1,7 @@
 #include "store/replica/take_table.h"
 
+#include "store/replica/range_digests.h"
+
 namespace cuckoo::store {
 namespace {
 
@@ -121,6 +123,21 @@ std::vector<pb::TakeState> list_states(DiskReader& reader, const TakeQuery& quer
   return states;
 }
 
+std::vector<pb::TakeState> list_range_states(DiskReader& reader, std::string_view prefix,
+                                             TakeId start_after, size_t limit) {
+  const std::string range_key = static_cast<char>(TakeIndex::kStates) + std::string(prefix);
+  const std::string first_key =
+      std::max(range_key, make_take_key(TakeIndex::kStates, start_after) + '\0');
+  const std::string end_key = get_prefix_end(range_key);
+  std::vector<pb::TakeState> states;
+  if (first_key >= end_key) return states;
+  reader.scan_keys(first_key, end_key, [&](std::string_view, std::string_view value) {
+    states.push_back(parse_state(value));
+    return states.size() < limit;
+  });
+  return states;
+}
+
 std::vector<std::string> list_sort_keys(DiskReader& reader, const pb::ListTakesRequest& request) {
   const bool is_by_user = !request.user_hash().empty();
   // A sort key is the part of a disk key after `prefix`.
@@ -199,6 +216,7 @@ pb::TakeState apply_state(DiskTransaction& transaction, const pb::TakeState& sta
   if (stored_bytes == merged_bytes) return merged;
 
   transaction.write_record(state_key, merged_bytes);
+  update_digests(transaction, stored_bytes ? &stored : nullptr, &merged);
   for (const auto& user : stored.users()) transaction.delete_record(make_user_key(stored, user));
   for (const auto& user : merged.users()) transaction.write_record(make_user_key(merged, user), "");
   if (std::ranges::any_of(stored.users(),
@@ -244,7 +262,9 @@ void remove_take(DiskTransaction& transaction, TakeId take_id) {
   delete_blobs(transaction, take_id);
   if (is_open(state)) transaction.delete_record(make_take_key(TakeIndex::kOpen, take_id));
   set_incomplete(transaction, take_id, false);
-  transaction.delete_record(make_take_key(TakeIndex::kStates, take_id));
+  const std::string state_key = make_take_key(TakeIndex::kStates, take_id);
+  if (transaction.read_record(state_key)) update_digests(transaction, &state, nullptr);
+  transaction.delete_record(state_key);
 }
 
 bool reconcile_blobs(DiskTransaction& transaction, const pb::TakeState& state) {

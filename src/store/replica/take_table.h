@@ -10,7 +10,6 @@
 namespace cuckoo::store {
 
 inline constexpr std::string_view kIdentityKey = "i";
-inline constexpr std::string_view kKeptMarksKey = "m";
 inline constexpr std::string_view kStoredMapKey = "p";
 inline constexpr std::string_view kScrubCursorKey = "s";
 
@@ -41,6 +40,9 @@ struct TakeQuery {
 /// `index` must be neither kBlobs nor kQuotas.
 std::vector<TakeId> list_takes(DiskReader& reader, TakeIndex index, const TakeQuery& query);
 std::vector<pb::TakeState> list_states(DiskReader& reader, const TakeQuery& query);
+/// Returns up to `limit` states after `start_after` whose big-endian room id starts with `prefix`.
+std::vector<pb::TakeState> list_range_states(DiskReader& reader, std::string_view prefix,
+                                             TakeId start_after, size_t limit);
 /// Returns up to request.limit() + 1 sort keys.
 std::vector<std::string> list_sort_keys(DiskReader& reader, const pb::ListTakesRequest& request);
 BlobKeys list_blobs(DiskReader& reader, TakeId take_id, BlobKey first_key = {});
