@@ -9,7 +9,7 @@ Journal entries still name those scripts; they are in commit 3f11dee7.
 | Port every script | Rejected. Most fixes came with a simulator or unit test, which is deterministic and takes milliseconds. A second, slower copy finds nothing more |
 | Port what only real processes show, and what had no other test | Chosen: filesystems, name servers, a real etcd, terminals, process exit and the runbooks |
 
-Of 390 scripts and workloads, 64 are ported to `tests/regression`, 289 are covered by another test in CI, 28 test a withdrawn promise, and 6 are measurements, now in `tests/load`.
+Of 390 scripts and workloads, 64 are ported to `tests/regression`, 284 are covered by another test in CI, 33 test a withdrawn promise, and 7 are measurements, now in `tests/load`.
 
 **Reliability.** A test asserts an outcome and no duration. Where a script checked that a call returns within its timeout on a slow disk, the test hangs the disk for good, and checks that the call returns.
 Where a script counted lost frames within a second, the test checks that a loss is reported, and the exact count is left to `SpoolTest`.
@@ -60,18 +60,18 @@ A program checked that each named test exists.
 | `client/slow_sync_blocks_destroy.py` | HANG-26 | Ported to `test_blocked_calls.py::test_destruction_returns_while_syncs_hang`; covered by `ThreadedDiskQueueTest.OneSyncServesAllWritesThatWaitedForASlowOne` |
 | `client/suspended_process_locks_spool.py` | HANG-27 | Covered by `ThreadedSpoolDirectoryTest.OpensWhileASuspendedAppHoldsTheDirectoryLock` |
 | `client/expired_takes_starve_upload.py` | HANG-28 | Covered by `SpoolTest.TakesThatKeepFailingStarveNoOther` |
-| `history/erasures_stall_indexers.py` | HANG-29 | Covered by `StoredEventsTest.ConcurrentErasuresOfUsersInOneSegmentAllSucceed` (it checks no duration; the feed that the script stalled was replaced) |
+| `history/erasures_stall_indexers.py` | HANG-29 | Tool: `measure_erasures_in_a_full_feed.py` |
 | `operator/replaced_mixer_keeps_idle_rooms.py` | HANG-30 | Covered by `DuplicateIdTest.MixerHandsOverItsRoomsOnceAnotherProcessKeepsItsId` |
 | `operator/moved_stores_unreachable.py` | HANG-31 | Covered by `Placement.StoresThatReturnAtAnUnreachableAddressGetNoGroups` |
 | `operator/rotated_secret_refuses_own_disks.py` | HANG-32 | Covered by `Placement.StoresThatOnceMissedTheirMountsAcceptTheirDisksAfterASecretRotation` |
-| `known/duplicate_id_damages_intact_store.py` | HANG-33 | Covered by `Trust.ProcessWithTheSameIdThatAcknowledgesNothingLeavesTheStoreIntact` |
-| `known/obsolete_mark_damages_rebuilt_store.py` | HANG-34 | Covered by `Trust.MarkOfAnUploadDoesNotOutliveTheRebuildOfItsDisk` |
+| `known/duplicate_id_damages_intact_store.py` | HANG-33 | Withdrawn: a restart beside a dead store needs no operator (S14) |
+| `known/obsolete_mark_damages_rebuilt_store.py` | HANG-34 | Withdrawn: a restart beside a dead store needs no operator (S14) |
 | `store/add_equal_stores_to_full_cluster.py` | HANG-35 | Covered by `Placement.AddedStoresOfEqualSizeLeaveNoGroupWithTwoFullReplicas` |
 | `operator/up_fails_without_last_store.py` | HANG-36 | Covered by `RealProcessUpTest.StartsTheLastStoreWhenItsDirectoryIsLost` |
 | `history/deferred_rooms_wait_beside_idle_mixers.py` | HANG-37 | Covered by `Admission.RoomWithoutSeatsMovesToANewMixerThatHasThem` |
 | `history/partition_defers_singing_rooms.py` | HANG-37 | Covered by `Admission.RoomWithoutSeatsKeepsTheTakeAndSeatOfAMemberWhoTriesToJoin` |
 | `client/thread_limit_aborts_app.py` | HANG-38 | Covered by `DiskQueueTest.DestructionDrainsWhileThreadsAreRefused`, `LibraryLogDeathTest.ARefusedThreadDoesNotAbortTheApp` |
-| `operator/unconfirmed_map_blocks_unrelated_takes.py` | HANG-39 | Covered by `Placement.RestartUnderAnUnconfirmedMapBlocksNoTakeWithTwoReplicas` |
+| `operator/unconfirmed_map_blocks_unrelated_takes.py` | HANG-39 | Withdrawn: a new, lost or restored etcd is handled without a command |
 | `operator/foreign_disk_after_etcd_loss.py` | HANG-40 | Covered by `Placement.DiskOfAnotherClusterUnderAStoresIdYieldsAfterALossOfEtcd` |
 | `known/request_gate_stays_closed.py` | HANG-41 | Ported to `test_outdated_stores.py::test_store_answers_after_a_stall_without_etcd_mixers_and_one_peer` |
 | `platform/closed_terminal_aborts_sing.py` | HANG-42 | Ported to `test_command_io_errors.py::test_sing_exits_in_order_when_its_terminal_closes` |
@@ -135,17 +135,17 @@ A program checked that each named test exists.
 | `operator/old_etcd_member_takes_over.py` | LOSS-31 | Ported to `test_etcd_runbooks.py::test_old_member_that_returns_does_not_take_over_the_new_etcd` |
 | `known/former_primary_replaces_timeline.py` | LOSS-32 | Covered by `Revision.FormerPrimaryDoesNotReplaceALaterSavedTimeline` |
 | `history/former_primary_saves_replaced_device.py` | LOSS-33 | Ported to `test_partitioned_primary.py::test_every_frame_that_either_device_of_a_user_counts_as_saved_is_in_the_take` |
-| `history/restarted_stores_renew_lease.py` | LOSS-33 | Covered by `SaveFenceTest.StoresThatRestartAndReturnBeforeEtcdRenewNoLease` |
+| `history/restarted_stores_renew_lease.py` | LOSS-33 | Covered by `SaveFenceTest.FenceSurvivesRestartsAndARollback` |
 | `history/resumed_indexer_skips_events.py` | LOSS-34 | Covered by `RealProcessEtcdWatchTest.StalledWatchSkipsNoCompactedWrite` |
 | `history/feed_lost_after_cut_under_load.py` | LOSS-35 | Covered by `EventFeedTest.CommandsDuringALongCutOfAllCoordinatorsFromEtcdKeepTheirEvents` |
 | `client/checkpoints_fill_spool_on_slow_disk.py` | LOSS-36 | Covered by `SpoolTest.CheckpointsOnASlowDiskLeaveTheSpaceToTheFrames` |
 | `client/checkpoints_fill_spool_under_noise_gate.py` | LOSS-36 | Covered by `SpoolTest.TheCheckpointsOfATakeWithManyGapsLeaveTheSpaceToItsFrames` |
 | `operator/damaged_directory_deleted_with_last_copy.py` | LOSS-37 | Covered by `Removal.QuarantinedFilesAreKeptIfNoPeerHasAnIntactCopyOfAnUnsealedChunk` |
-| `history/lease_survives_new_placement.py` | LOSS-38 | Covered by `SaveFenceTest.ThreeMixersAndOneStoreRenewNoLease` |
+| `history/lease_survives_new_placement.py` | LOSS-38 | Covered by `SaveQuorumTest.TheSideWithTwoStoresSavesOrEndsTheCapture`, `SaveFenceTest.StoreThatMissesTheFenceGetsNoMutedFrame` (with one or two mixers cut off, not three; the lease that counted mixers is gone) |
 | `history/lease_beside_previous_successor.py` | LOSS-39 | Withdrawn: needs a program of f00763d or 0.1.0 |
 | `history/lease_renewed_by_other_rooms_heartbeats.py` | LOSS-40 | Withdrawn: needs a program of f00763d or 0.1.0 |
 | `client/upload_blocked_by_one_machine_clock.py` | LOSS-41 | Covered by `UploadPermissionTest.ClocksThatWereAheadDoNotBlockUploadsAfterTheirCorrection` |
-| `history/leave_skips_capture_check.py` | LOSS-42 | Covered by `SaveFenceTest.OnlyTheRunsOwnLeaveEndsACaptureThatAnotherMixerCanSave` |
+| `history/leave_skips_capture_check.py` | LOSS-42 | Covered by `SaveFenceTest.OnlyTheRunsOwnLeaveEndsACaptureWithoutStores` |
 | `operator/cursor_conflict_in_upgrade.py` | LOSS-43 | Withdrawn: needs a program of f00763d or 0.1.0 |
 | `history/export_sync_error_exit_status.py` | LOSS-44 | Ported to `test_command_io_errors.py::test_export_exits_with_1_after_a_failed_sync` |
 | `known/new_data_directory_not_synced.py` | LOSS-44 | Ported to `test_store_faults.py::test_new_data_directory_is_synced_in_its_parent` |
@@ -216,18 +216,18 @@ A program checked that each named test exists.
 | `history/open_take_during_etcd_stall.py` | MISS-67 | Covered by `TakeApiTest.OpenTakeIsShownAfterAStallOfEtcd` |
 | `history/drain_leaves_no_standby.py` | MISS-68 | Covered by `Admission.DrainOfTheOnlyOtherRackMovesTheStandbysToThePrimarysRack` |
 | `history/cut_after_two_moves.py` | MISS-69 | Covered by `SingingRoom.FailoversDoNotDelayTheMoveForASingerWhoIsCutFromThePrimary` |
-| `history/last_mixer_stops_saving_without_etcd.py` | MISS-70 | Covered by `SaveFenceTest.PrimarySavesWithoutEtcdAfterBothStandbysCrash` |
+| `history/last_mixer_stops_saving_without_etcd.py` | MISS-70 | Covered by `SaveFenceTest.PrimarySavesWithoutEtcdAfterBothStandbysCrashAndTwoStoresRestart` |
 | `history/full_queue_taken_for_longer_route.py` | MISS-73 | Covered by `ClientLinkTest.AFullQueueThatWasTakenForALongerRouteLowersTheBitrate` |
 | `history/fence_stays_beside_previous_mixers.py` | MISS-74 | Withdrawn: needs a program of f00763d or 0.1.0 |
 | `history/failover_to_distant_standby.py` | MISS-75 | Covered by `SingingRoom.ExpectedFailureMiss75FailoverToAMoreDistantStandby` |
 | `client/checkpoints_exceed_spool_limit.py` | MISS-76 | Covered by `SpoolTest.CheckpointsOfTakesPastTheLimitStayWithinIt` |
-| `history/rejoin_refused_after_drains.py` | MISS-77 | Covered by `SaveFenceTest.DrainedStandbyDoesNotPreventASecondJoinWithoutStores` |
-| `history/rejoin_refused_after_primary_drains.py` | MISS-78 | Covered by `SaveFenceTest.DrainedPrimariesDoNotPreventASecondJoinWithoutStores` |
+| `history/rejoin_refused_after_drains.py` | MISS-77 | Withdrawn: a second join succeeds while two of the room's stores are down |
+| `history/rejoin_refused_after_primary_drains.py` | MISS-78 | Withdrawn: a second join succeeds while two of the room's stores are down |
 | `history/lease_beside_previous_stores.py` | MISS-79 | Withdrawn: needs a program of f00763d or 0.1.0 |
 | `operator/drain_ends_at_reboot.py` | MISS-82 | Covered by `Placement.DrainOutlastsTheRemovalOfItsStoreUnlessTheDiskIsNew` |
 | `api/pause_past_song_end.py` | MISS-83 | Covered by `TakeEndTest.OnlyAPausePastTheSongsEndStopsTheTake` |
 | `history/grace_period_restarts_after_recovery.py` | MISS-85 | Covered by `TakeEndTest.ExpectedFailureMiss85GracePeriodRestartsAfterARecovery` |
-| `history/restarted_store_never_verified.py` | MISS-87 | Covered by `SaveFenceTest.StoreThatRestartsInAHealthyClusterVotesWithoutAnotherEvent` |
+| `history/restarted_store_never_verified.py` | MISS-87 | Covered by `SaveFenceTest.LastMixerSavesWithoutEtcdAndOneStore`, `SaveFenceTest.PrimarySavesWithoutEtcdAfterBothStandbysCrashAndTwoStoresRestart` |
 | `known/timeline_passes_song_end.py` | MISS-88 | Ported to `test_song_end.py::test_timeline_ends_with_the_song_although_the_mixers_were_frozen` |
 | `client/own_mute_lost_in_suspension.py` | SEC-1 | Covered by `InstanceTest.OwnMuteOutlastsASeatTimeout` |
 | `history/own_mute_lost_offline.py` | SEC-1 | Covered by `InstanceTest.OwnMuteOutlastsASeatTimeout` |
@@ -250,11 +250,11 @@ A program checked that each named test exists.
 | `privacy/listener_epochs_disrupt_mix.py` | SEC-10 | Covered by `MixThreadPairTest.EpochThatALiveMixerHasNotIssuedIsIgnored` |
 | `privacy/listener_handovers_stall_take.py` | SEC-10 | Covered by `MixThreadPairTest.HealthReportMovesTheRoomOnlyIfThePrimaryConfirmsIt`, `UnsettledSingerTest.FrequentHandoversDoNotPreventTheSeal` |
 | `privacy/closed_room_admits_new_user.py` | SEC-11 | Covered by `InstanceTest.ClosedRoomAdmitsOnlyAnInstanceThatTimedOut` |
-| `known/erased_audio_left_in_damaged_directory.py` | SEC-12 | Covered by `Removal.RestartOfAPeerKeepsQuarantinedFilesOnlyIfThatPeerWasDamaged` |
+| `known/erased_audio_left_in_damaged_directory.py` | SEC-12 | Covered by `Removal.RestartKeepsQuarantinedFilesOnlyBeforeTheComparisonWithVerifiedPeers` |
 | `known/erased_user_hash_left_on_stores.py` | SEC-12 | Covered by `ThreadedDisk.HashOfAnErasedOrDeletedUserLeavesEveryFile` |
-| `known/restart_in_rebuild_keeps_damaged_directory.py` | SEC-12 | Covered by `Removal.RestartDuringTheRebuildKeepsQuarantinedFilesOnlyIfAPeerWasDamagedOrRemoved` |
+| `known/restart_in_rebuild_keeps_damaged_directory.py` | SEC-12 | Covered by `Removal.RestartKeepsQuarantinedFilesOnlyBeforeTheComparisonWithVerifiedPeers` |
 | `operator/old_lost_chunk_keeps_damaged_directory.py` | SEC-12 | Ported to `test_store_faults.py::test_quarantined_files_are_deleted_although_an_earlier_take_lost_chunks` |
-| `operator/restart_beside_unverified_peer_keeps_damaged_directory.py` | SEC-12 | Covered by `Removal.RestartBesideAnUncheckedPeerKeepsQuarantinedFilesOnlyIfThatPeerWasDamaged` |
+| `operator/restart_beside_unverified_peer_keeps_damaged_directory.py` | SEC-12 | Covered by `Removal.RestartKeepsQuarantinedFilesOnlyBeforeTheComparisonWithVerifiedPeers` |
 | `operator/upgrade_keeps_plain_user_ids.py` | SEC-13 | Withdrawn: needs a program of f00763d or 0.1.0 |
 | `operator/lost_index_files_not_quarantined.py` | SEC-16 | Covered by `ThreadedDisk.IndexWithoutItsCurrentFileIsQuarantined` |
 | `operator/rollback_undoes_removal.py` | SEC-17 | Withdrawn: needs a program of f00763d or 0.1.0 |
@@ -265,8 +265,8 @@ A program checked that each named test exists.
 | `history/former_primary_saves_into_closed_room.py` | SEC-20 | Ported to `test_partitioned_primary.py::test_no_frame_after_a_command_is_saved` |
 | `history/lease_beside_unrelated_previous_peer.py` | SEC-21 | Withdrawn: needs a program of f00763d or 0.1.0 |
 | `known/deletion_undone_by_rollback.py` | WRONG-1 | Covered by `HiddenRollback.DeletedTakeDoesNotReturn` |
-| `known/keeper_returns_after_deletion.py` | WRONG-1 | Covered by `KeptMarks.RevealTheLossOfADeletionAfterALossOfEtcd` |
-| `known/revision_reused_after_rollback.py` | WRONG-2 | Covered by `HiddenRollback.CommittedRevisionDoesNotGoBack`, `HiddenRollback.NumbersOfHiddenRevisionsAreNotReused` |
+| `known/keeper_returns_after_deletion.py` | WRONG-1 | Covered by `HiddenRollback.DeletedTakeDoesNotReturnAfterALossOfEtcdAndTheClient` |
+| `known/revision_reused_after_rollback.py` | WRONG-2 | Covered by `HiddenRollback.CommittedRevisionDoesNotGoBack`, `HiddenRollback.RevisionsKeepTheirNumbersAndContentAfterALossOfEtcdAndTheSealer` |
 | `known/revision_changes_after_etcd_loss.py` | WRONG-3 | Covered by `EtcdLoss.RevisionThatWonBeforeTheLossKeepsItsContent` |
 | `operator/restore_over_existing_files_undetected.py` | WRONG-4 | Covered by `ThreadedDisk.BackupUnpackedOverNewerFilesOpensAsThatBackup` |
 | `operator/accepted_loss_gives_up_last_replica.py` | WRONG-5 | Covered by `Trust.StoresThatAcceptALossWaitForTheLastReplica` |
@@ -306,8 +306,8 @@ A program checked that each named test exists.
 | `privacy/erasure_complete_during_etcd_pause.py` | WRONG-22 | Ported to `test_stalled_etcd.py::test_erasure_is_complete_only_without_a_seat_or_an_event_while_a_member_is_paused` |
 | `api/rejected_seek_applied.py` | WRONG-23 | Covered by `SingingRoom.ASeekPastTheEndStaysRejectedAfterManyRejectionsAndALongerSong` |
 | `known/late_retry_applied_again.py` | WRONG-24 | Covered by `CommandHistoryTest.RetryWithinTenMinutesReturnsTheFirstEvent`, `SingingRoom.ASeekPastTheEndStaysRejectedAfterManyRejectionsAndALongerSong` |
-| `known/seek_announced_after_position.py` | WRONG-25 | Covered by `SingingRoom.ExpectedFailureWrong25AllMixersDieBeforeTheAnnouncement` |
-| `known/seek_late_after_primary_crash.py` | WRONG-25 | Left in tests/repro: not ported |
+| `known/seek_announced_after_position.py` | WRONG-25 | Covered by `SingingRoom.SeekIsReportedAsLateIfAllMixersDieBeforeItsAnnouncement` (now a limit that the app is told of) |
+| `known/seek_late_after_primary_crash.py` | WRONG-25 | Covered by `SingingRoom.SeekIsReportedAsLateIfThePrimaryDiesAfterTheConsent` (written from this script's first case) |
 | `client/destroy_during_join.py` | WRONG-26 | Covered by `RealProcessLibraryTest.DestructionDuringTheJoinFreesTheSeat` |
 | `client/failed_leave.py` | WRONG-26 | Covered by `OutageTest.LeaveIsRetriedThroughAnOutageOfTheApi`, `OutageTest.FailedLeaveIsAnErrorAndTheNextTakeIsDeclared` |
 | `client/leave_with_expired_ticket.py` | WRONG-26 | Covered by `OutageTest.LeaveWithAnExpiredTicketFreesTheSeat` |
@@ -388,7 +388,7 @@ A program checked that each named test exists.
 | `known/saved_frames_counted_as_abandoned.py` | WRONG-91 | Covered by `SpoolTest.FramesSavedAfterAnUnsavedOneDoNotCountAsLost` |
 | `history/open_take_unknown_after_etcd_loss.py` | WRONG-93 | Covered by `TakeApiTest.OpenTakeIsNeverUnknownBetweenALossOfEtcdAndItsSeal` |
 | `history/outdated_stop_with_equal_sequence.py` | WRONG-94 | Covered by `Revision.FormerPrimaryDoesNotReplaceASavedStopWithTheSameSequence` |
-| `known/first_revision_announced_as_revised.py` | WRONG-95 | Covered by `EtcdLoss.MixersFirstRevisionAtTheFloorIsNotAnnouncedAsRevised` |
+| `known/first_revision_announced_as_revised.py` | WRONG-95 | Covered by `EtcdLoss.RecoveredFirstRevisionIsNumberOneAndNotAnnouncedAsRevised` |
 | `api/share_page_plays_erased_voice.py` | WRONG-96 | Covered by `share_test.js::checkErasedSinger` |
 | `history/removal_undone_after_read.py` | WRONG-97 | Covered by `Removal.ChangeOnOneReplicaStaysOnceAReadHasShownIt` |
 | `client/mkvmerge_copy_of_adts_early.py` | WRONG-98 | Ported to `test_mkvmerge_copies.py::test_copy_is_mixed_at_its_song_position` |

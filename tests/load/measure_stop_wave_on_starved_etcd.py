@@ -13,11 +13,13 @@ import asyncio
 import base64
 import contextlib
 import os
+import random
 import resource
 import signal
+import threading
 import time
 
-from load_cluster import AsyncApi, Starvation, map_concurrently
+from async_api import AsyncApi, map_concurrently
 from measurement import Verdict, run_measurement
 from support.api import UPLOAD_HEADERS, encode_upload, make_join_request, make_payloads
 from support.cluster import Cluster
@@ -31,6 +33,16 @@ FINISH_LIMIT_S = 30
 
 def make_command(kind, **fields):
     return {"kind": kind, "id": os.urandom(8).hex(), **fields}
+
+
+def starve_node(cluster, node_id):
+    """Stops the process and lets it run in turn, as an oversold host does."""
+    end_time = time.monotonic() + FAULT_DURATION_S
+    while time.monotonic() < end_time:
+        cluster.pause_node(node_id)
+        time.sleep(random.uniform(0.15, 0.45))
+        cluster.resume_node(node_id)
+        time.sleep(0.01)
 
 
 class Room:
@@ -94,7 +106,7 @@ async def run_rooms(cluster, is_starved):
     cluster.stop_node("etcd-1" if leader == "etcd-0" else "etcd-0", signal.SIGKILL)
     await asyncio.sleep(1)
     if is_starved:
-        Starvation(cluster.nodes[leader].pid, 0.3, 0.01, FAULT_DURATION_S)
+        threading.Thread(target=starve_node, args=(cluster, leader), daemon=True).start()
     await map_concurrently(Room.stop_and_close, rooms, ROOM_COUNT)
     unread_rooms = rooms
     for _ in range(30):

@@ -488,6 +488,25 @@ TEST_P(StallDuringConsent, ASuccessorMovesAPositionThatThePrimaryWasRewriting) {
 
 INSTANTIATE_TEST_SUITE_P(Offsets, StallDuringConsent, testing::Range(0, 1200, 100));
 
+// A standby that has consented keeps the position, although its claim is slow.
+TEST_F(SingingRoom, SeekIsReportedAsLateIfThePrimaryDiesAfterTheConsent) {
+  const cluster::Revision revision = get_etcd_revision();
+  first->events.clear();
+  cluster.simulation.network.add_partition({"mixer-1", "mixer-2", "mixer-3"}, {"mixer-0"},
+                                           /*is_one_way=*/true);
+  send_seek_to("mixer-0");
+  while (get_etcd_revision() == revision) cluster.run_for(20us);
+  cluster.run_for(30ms);
+  cluster.simulation.etcd.set_commit_delay(900ms);
+  cluster.mixers[0].node.process.kill();
+  cluster.run_for(5s);
+  std::erase_if(first->events, [](const auto& entry) { return !entry.first.has_segment(); });
+  ASSERT_EQ(first->events.size(), 1);
+  const auto& [seek, notice_period] = first->events[0];
+  ASSERT_LT(notice_period, 0ms);
+  EXPECT_LT(abs(first->reported_lateness.at(seek.sequence()) + notice_period), kFrameDuration);
+}
+
 TEST_F(SingingRoom, ASuccessorReschedulesAnUnannouncedCommand) {
   MixerHost& primary = cluster.get_placed_mixer(kRoom, 0);
   first->events.clear();

@@ -1,38 +1,11 @@
-"""CPU starvation by signals, and an asyncio HTTP client for many rooms."""
+"""An asyncio HTTP client for many rooms."""
 
 import asyncio
 import collections
-import contextlib
 import json
-import os
 import random
-import signal
-import threading
 import time
 import urllib.parse
-
-
-class Starvation:
-    """Stops a process for stop_s and lets it run for run_s in turn, as an oversold host does."""
-
-    def __init__(self, pid, stop_s, run_s, max_duration_s=900):
-        self.pid, self.has_ended = pid, threading.Event()
-        end_time = time.monotonic() + max_duration_s
-
-        def alternate_signals():
-            with contextlib.suppress(ProcessLookupError):
-                while not self.has_ended.is_set() and time.monotonic() < end_time:
-                    os.kill(pid, signal.SIGSTOP)
-                    time.sleep(stop_s * random.uniform(0.5, 1.5))
-                    os.kill(pid, signal.SIGCONT)
-                    time.sleep(run_s)
-
-        self.thread = threading.Thread(target=alternate_signals, daemon=True)
-        self.thread.start()
-
-    def end_starvation(self):
-        self.has_ended.set()
-        self.thread.join()
 
 
 class AsyncApi:
