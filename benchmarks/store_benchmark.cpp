@@ -101,15 +101,24 @@ void measure_restart(ProcessStores& stores, size_t take_count) {
     harness::copy_data_directory(first_directory, store.process.get_data_directory());
   }
   stores.start_processes();
-  for (ProcessStores::Node& store : stores.get_stores()) {
-    stores.record_takes(10, 4 * kTicksPerPhase);
-    const uint64_t peak_memory_bytes = store.process.measure_usage().peak_memory_bytes;
-    ProcessStores::cut_power(store);
+  const auto measure_start = [&](const std::string& name) {
     const Time start_time = platform::read_monotonic_clock();
     stores.start_processes();
-    fmt::print("{}: peak memory {} MB, ready {:.2f} s after a power loss\n", store.config.id,
-               peak_memory_bytes >> 20, to_seconds(platform::read_monotonic_clock() - start_time));
+    const Duration ready_duration = platform::read_monotonic_clock() - start_time;
+    stores.wait_until_verified();
+    fmt::print("{}: ready {:.2f} s and verified {:.2f} s after a power loss\n", name,
+               to_seconds(ready_duration),
+               to_seconds(platform::read_monotonic_clock() - start_time));
+  };
+  for (ProcessStores::Node& store : stores.get_stores()) {
+    stores.record_takes(10, 4 * kTicksPerPhase);
+    fmt::print("{}: peak memory {} MB\n", store.config.id,
+               store.process.measure_usage().peak_memory_bytes >> 20);
+    ProcessStores::cut_power(store);
+    measure_start(store.config.id);
   }
+  for (ProcessStores::Node& store : stores.get_stores()) ProcessStores::cut_power(store);
+  measure_start("all stores");
 }
 
 }  // namespace

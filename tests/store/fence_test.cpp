@@ -3,7 +3,9 @@
 #include <gmock/gmock.h>
 
 #include "protocol/mixer_rpc.pb.h"
+#include "store/client/quorum.h"
 #include "store/client/replica.pb.h"
+#include "store/client/take_state.h"
 #include "tests/store/store_cluster.h"
 
 namespace cuckoo::store {
@@ -192,6 +194,33 @@ TEST(Fault, StoreWipedBetweenTheTwoAcknowledgementsFetchesTheChunkAgain) {
   cluster.kill_store(1);
   cluster.wait_for(cluster.start_seal(make_description(take_id, 20), 1));
   EXPECT_TRUE(cluster.verify_take(take_id));
+}
+
+TEST(Fault, AcknowledgementFromBeforeAWipeDoesNotCountAfterTheComparison) {
+  StoreCluster cluster;
+  simulator::Network& network = cluster.simulation.network;
+  const TakeId take_id = cluster.draw_take_id();
+  cluster.append_range(take_id, 0, 20);
+  ASSERT_TRUE(cluster.wait_until_saved());
+  network.add_partition({"client"}, {"store-2"});
+  const auto delay = network.add_partition({"client"}, {"store-1"});
+  auto state = make_take_message<pb::TakeState>(take_id);
+  state.add_capture_fences()->set_number(1);
+  simulator::Node node(cluster.simulation, "client");
+  StoreTransport transport(node.get_environment());
+  PlacementCache placement(transport.get_environment());
+  cluster.run_for(1s);
+  const QuorumCaller caller(transport, placement);
+  const Future<Status> write = caller.write_state(state);
+  cluster.run_for(100ms);
+  network.add_partition({"store-0"}, {"client"});
+  cluster.stores[0].disk.wipe_contents();
+  cluster.start_store(0);
+  cluster.run_for(2s);
+  ASSERT_TRUE(cluster.stores[0].service->is_ready());
+  network.heal_partition(delay);
+  EXPECT_FALSE(cluster.wait_for(write));
+  node.process.kill();
 }
 
 TEST(Fault, AppendsAndFencesOfAnOldEpochAreRefused) {

@@ -269,6 +269,39 @@ TEST(Removal, ChangeOnOneReplicaStaysOnceAReadHasShownIt) {
   }
 }
 
+TEST(Removal, ChangeOnOneReplicaStaysOnceAListingBesideAReplicaWithoutTheTakeHasShownIt) {
+  for (const bool is_deletion : {true, false}) {
+    StoreCluster cluster;
+    simulator::Network& network = cluster.simulation.network;
+    StoreClient& client = cluster.get_client();
+    const auto isolation = cluster.isolate_store(2);
+    const TakeId take_id = cluster.record_takes(1)[0];
+    // Outlasts the calls that the partition holds.
+    cluster.run_for(11s);
+    const auto partition = network.add_partition({"store-0", "store-1"}, {"store-2"});
+    network.heal_partition(isolation);
+    const auto peer_partition = network.add_partition({"store-0"}, {"store-1"});
+    cluster.stores[1].disk.set_full(true);
+    cluster.stores[2].disk.set_full(true);
+    ASSERT_TRUE(is_deletion ? !cluster.wait_for(client.delete_take(take_id))
+                            : !cluster.wait_for(client.erase_user("user-1")));
+    for (const size_t index : {1, 2}) cluster.stores[index].disk.set_full(false);
+    const auto count_listed_takes = [&]() -> std::optional<size_t> {
+      const auto page = cluster.wait_for(client.list_user_takes("user-1", "", 10));
+      return page ? std::optional(page->manifests.size()) : std::nullopt;
+    };
+    const auto client_partition = network.add_partition({"client"}, {"store-1"});
+    // Store 0 has the only copy of the change, and store 2 lists nothing either.
+    EXPECT_EQ(count_listed_takes(), std::nullopt);
+    network.heal_partition(peer_partition);
+    EXPECT_EQ(count_listed_takes(), 0);
+    cluster.kill_store(0);
+    network.heal_partition(partition);
+    network.heal_partition(client_partition);
+    EXPECT_EQ(count_listed_takes(), 0);
+  }
+}
+
 TEST(Removal, ChangeThatOvertakesAReadIsShownOnlyOnceTwoReplicasHaveIt) {
   for (const bool is_deletion : {true, false}) {
     StoreCluster cluster;

@@ -370,6 +370,35 @@ TEST(Trust, DiskFromBeforeTheStoreJoinedTheMapWaitsForBothPeers) {
   EXPECT_TRUE(cluster.read_take(take_id).has_error(ErrorCode::kUnavailable));
 }
 
+TEST(Trust, VerificationUnderAnOutdatedMapDoesNotCoverTheGroupsOfTheCurrentOne) {
+  StoreCluster cluster;
+  simulator::Network& network = cluster.simulation.network;
+  // Unreachable stores join the map, but get no groups.
+  auto partition = network.add_partition({"store-3", "store-4"}, {"store-0", "store-1", "store-2"});
+  for (int count = 0; count < 2; ++count) cluster.add_store("");
+  cluster.run_for(5s);
+  const auto old_image = cluster.stores[3].disk.copy_image();
+  network.add_partition({"store-4"},
+                        {"store-0", "store-1", "store-2", "etcd-0", "etcd-1", "etcd-2"});
+  const auto peer_partition = network.add_partition({"store-4"}, {"store-3"});
+  network.heal_partition(partition);
+  cluster.run_for(1min);
+  ASSERT_GT(cluster.sum_metric(3, "cuckoo_store_groups"), 0);
+
+  cluster.kill_store(3);
+  cluster.stores[3].disk.restore_image(old_image);
+  network.add_partition({"store-3"}, {"store-0", "store-1", "store-2"});
+  partition = network.add_partition({"store-3"}, {"etcd-0", "etcd-1", "etcd-2"});
+  network.heal_partition(peer_partition);
+  cluster.start_store(3);
+  cluster.run_for(7s);
+  ASSERT_TRUE(cluster.stores[3].service->is_ready());
+  network.heal_partition(partition);
+  ASSERT_TRUE(cluster.simulation.world.run_until(
+      [&] { return cluster.sum_metric(3, "cuckoo_store_groups") > 0; }, 7s));
+  EXPECT_FALSE(cluster.stores[3].service->is_ready());
+}
+
 TEST(Trust, MetricFollowsTheTrustWhileEtcdIsDown) {
   StoreCluster cluster;
   cluster.simulation.etcd.kill_all_members();

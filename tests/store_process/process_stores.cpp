@@ -66,6 +66,21 @@ void ProcessStores::start_processes() {
   require_success(cluster_.wait_until_ready());
 }
 
+void ProcessStores::wait_until_verified() {
+  wait_until([&] {
+    auto snapshot = loop_.run_until_ready(read_placement_snapshot(*etcd_store_));
+    return snapshot && std::ranges::all_of(get_stores(), [&](const Node& store) {
+             const auto entry =
+                 loop_.run_until_ready(etcd_store_->get(cluster::kNodePrefix + store.config.id));
+             const pb::StoreReport& report = snapshot->reports[store.config.id];
+             pb::NodeRecord record;
+             return entry && record.ParseFromString(entry->value) &&
+                    report.node_incarnation() == record.incarnation() &&
+                    report.trust() == pb::TRUST_VERIFIED;
+           });
+  });
+}
+
 void ProcessStores::cut_power(Node& store) {
   store.process.kill();
   harness::drop_unsynced_writes(store.process.get_data_directory());

@@ -37,6 +37,8 @@ class ProcessStores {
   double read_takes();
   /// Restarts the store with an empty disk. Returns the bytes that it copied to catch up.
   Future<uint64_t> rebuild_store(Node& store);
+  /// Waits until each store's report in etcd is from its running process, and verified.
+  void wait_until_verified();
   void wait_until(const std::function<bool()>& condition);
   [[nodiscard]] size_t get_saved_count() const { return saved_count_; }
 

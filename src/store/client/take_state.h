@@ -30,6 +30,12 @@ inline std::span<const MemberId> get_erased_members(const pb::TakeState& state) 
   return {state.erased_member_ids().data(), static_cast<size_t>(state.erased_member_ids_size())};
 }
 
+/// True if `state` has a deletion or erasure that `earlier_state` lacks.
+inline bool has_new_removal(const pb::TakeState& earlier_state, const pb::TakeState& state) {
+  return state.is_deleted() != earlier_state.is_deleted() ||
+         state.erased_member_ids_size() != earlier_state.erased_member_ids_size();
+}
+
 /// Equal for a state and a later one unless readers see a difference.
 using VisibleVersion = std::tuple<TakeId, uint64_t, int, bool>;
 inline VisibleVersion get_visible_version(const pb::TakeState& state) {

@@ -1,9 +1,12 @@
 #include "store/replica/change_feed.h"
 
+#include "store/replica/repairer.h"
+
 namespace cuckoo::store {
 namespace {
 
 constexpr size_t kMaxRememberedChanges = 8192;
+constexpr Duration kConfirmationInterval = 1s;
 
 }  // namespace
 
@@ -11,10 +14,16 @@ ChangeFeed::ChangeFeed(Replica& replica, const cluster::NodeDirectory& directory
     : replica_(replica), directory_(directory) {
   replica.add_handler(*this, &ChangeFeed::merge_state);
   replica.add_handler(*this, &ChangeFeed::poll_changes);
+  confirm_removals_periodically();
 }
 
 Future<Status> ChangeFeed::publish_state(pb::TakeState state) {
-  const auto merge = [&](DiskTransaction& transaction) { state = apply_state(transaction, state); };
+  const auto merge = [&](DiskTransaction& transaction) {
+    const TakeId take_id = to_take_id(state.take());
+    const pb::TakeState stored_state = read_state(transaction, take_id);
+    state = apply_state(transaction, state);
+    if (has_new_removal(stored_state, state)) set_unconfirmed(transaction, take_id, true);
+  };
   const Status status = co_await replica_.run_write(merge);
   if (!status) co_return status;
   changes_.push_back(std::move(state));
@@ -23,6 +32,35 @@ Future<Status> ChangeFeed::publish_state(pb::TakeState state) {
     ++first_cursor_;
   }
   co_return status;
+}
+
+Future<Status> ChangeFeed::confirm_removals(GroupSet groups) {
+  return visit_takes(replica_, TakeIndex::kUnconfirmed, {groups},
+                     std::bind_front(&ChangeFeed::confirm_removal, this));
+}
+
+Future<Status> ChangeFeed::confirm_removal(TakeId take_id) {
+  pb::TakeState state;
+  const auto read_own_state = [&](DiskReader& reader) { state = read_state(reader, take_id); };
+  Status status = co_await replica_.run_read(read_own_state);
+  const QuorumCaller caller = replica_.make_caller();
+  if (status) status = co_await caller.write_state(state);
+  if (!status) co_return status;
+  // If this fails, the next pass repeats the confirmation.
+  std::ignore = replica_.run_write([take_id, state](DiskTransaction& transaction) {
+    if (!has_new_removal(state, read_state(transaction, take_id)))
+      set_unconfirmed(transaction, take_id, false);
+  });
+  co_return status;
+}
+
+Detached ChangeFeed::confirm_removals_periodically() {
+  while (true) {
+    co_await replica_.environment.scheduler.sleep_for(kConfirmationInterval);
+    if (!replica_.is_loaded()) continue;
+    std::ignore =
+        co_await confirm_removals(replica_.get_held_groups() & ~replica_.get_waiting_groups());
+  }
 }
 
 int64_t ChangeFeed::get_retention_cutoff_unix_ms() const {

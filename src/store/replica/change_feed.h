@@ -12,10 +12,14 @@ class ChangeFeed {
 
   /// Merges `state` on the disk and publishes the result.
   Future<Status> publish_state(pb::TakeState state);
+  /// Succeeds once two replicas have every deletion and erasure that was published in `groups`.
+  Future<Status> confirm_removals(GroupSet groups);
   /// Takes that finished before this time have expired by this store's options and clock, or 0.
   [[nodiscard]] int64_t get_retention_cutoff_unix_ms() const;
 
  private:
+  Future<Status> confirm_removal(TakeId take_id);
+  Detached confirm_removals_periodically();
   Future<Result<pb::WriteResponse>> merge_state(pb::MergeStateRequest request);
   Future<Result<pb::PollChangesResponse>> poll_changes(pb::PollChangesRequest request);
 

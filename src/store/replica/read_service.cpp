@@ -51,8 +51,8 @@ BlobKeys fill_stem_page(DiskReader& reader, const pb::ReadStemRequest& request,
 
 }  // namespace
 
-ReadService::ReadService(Replica& replica, Repairer& repairer)
-    : replica_(replica), repairer_(repairer) {
+ReadService::ReadService(Replica& replica, Repairer& repairer, ChangeFeed& change_feed)
+    : replica_(replica), repairer_(repairer), change_feed_(change_feed) {
   replica.add_handler(*this, &ReadService::get_placement_map);
   replica.add_handler(*this, &ReadService::get_take_state);
   replica.add_handler(*this, &ReadService::list_finished_takes);
@@ -91,8 +91,15 @@ Future<Result<pb::ListTakesResponse>> ReadService::list_finished_takes(
   const auto read_keys = [&](DiskReader& reader) {
     for (std::string& key : list_sort_keys(reader, request)) response.add_sort_keys(std::move(key));
   };
-  const Status status = co_await replica_.run_read(read_keys);
-  *response.mutable_process_numbers() = replica_.list_process_numbers(replica_.get_held_groups());
+  const uint64_t incarnation = replica_.get_incarnation();
+  Status status = co_await replica_.run_read(read_keys);
+  // The listing omits what is removed, and so can a replica that has missed the take's seal.
+  GroupSet groups = replica_.get_held_groups();
+  if (request.user_hash().empty()) groups &= GroupSet().set(get_group_index(request.room_id()));
+  if (status && !request.lists_open_takes())
+    status = co_await change_feed_.confirm_removals(groups);
+  if (status) status = replica_.check_incarnation(incarnation);
+  *response.mutable_process_numbers() = replica_.list_process_numbers(groups);
   for (const pb::PlacementGroup& group : replica_.get_placement().get_map()->groups()) {
     if (group.epoch() <= request.map_version()) continue;
     co_return Error{ErrorCode::kConflict, "a placement group has moved since map_version"};
@@ -117,7 +124,7 @@ Future<Status> ReadService::read_with_repair(
     BlobKeys missing_keys(1, make_manifest_key(state.manifest_id()));
     bool is_state_current = false;
     bool is_skipped = false;
-    bool has_new_removal = false;
+    bool is_removal_new = false;
     const auto read_take = [&](DiskReader& reader) {
       std::optional<SealedTake> sealed = read_sealed_take(reader, state);
       if (sealed && revision != get_revision(state)) {
@@ -134,13 +141,12 @@ Future<Status> ReadService::read_with_repair(
       // Read last, so that it lists every member who was erased from the chunks.
       const pb::TakeState merged = merge_states(state, read_state(reader, take_id));
       is_state_current = merged.SerializeAsString() == state.SerializeAsString();
-      has_new_removal =
-          merged.is_deleted() || merged.erased_member_ids_size() != state.erased_member_ids_size();
+      is_removal_new = has_new_removal(state, merged);
       state = merged;
     };
     Status status = co_await replica_.run_read(read_take);
     if (status && is_skipped) co_return make_no_revision_error();
-    if (status && has_new_removal) {
+    if (status && is_removal_new) {
       // The reader's quorum has not seen it, so the next one could miss it.
       const QuorumCaller caller = replica_.make_caller();
       status = co_await caller.write_state(state);

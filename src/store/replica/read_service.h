@@ -1,5 +1,6 @@
 #pragma once
 
+#include "store/replica/change_feed.h"
 #include "store/replica/repairer.h"
 
 namespace cuckoo::store {
@@ -7,7 +8,7 @@ namespace cuckoo::store {
 /// Serves StoreClient's reads. A blob that is missing or corrupt here is first copied from a peer.
 class ReadService {
  public:
-  ReadService(Replica& replica, Repairer& repairer);
+  ReadService(Replica& replica, Repairer& repairer, ChangeFeed& change_feed);
 
  private:
   Future<Result<pb::PlacementMap>> get_placement_map(pb::PlacementMapRequest request);
@@ -22,6 +23,7 @@ class ReadService {
 
   Replica& replica_;
   Repairer& repairer_;
+  ChangeFeed& change_feed_;
 };
 
 }  // namespace cuckoo::store

@@ -264,6 +264,7 @@ void Replica::apply_map() {
     reset_trust(pb::TRUST_RECOVERING);
     check_for_rollback();
   }
+  const GroupSet previous_groups = held_groups_;
   for (uint32_t group_index = 0; group_index < kGroupCount; ++group_index) {
     const pb::PlacementGroup& group = map.groups(group_index);
     const size_t set_count = own_index ? std::ranges::count(group.store_indexes(), *own_index) : 0;
@@ -276,6 +277,9 @@ void Replica::apply_map() {
         is_current && has_earlier_replicas(group) &&
         !trust_.has_compared(group_index, group.epoch(), Comparison::kBlobs);
   }
+  if (!has_seen_current_map_ && trust_.get_trust() == pb::TRUST_VERIFIED && !has_joined_map() &&
+      (held_groups_ & ~previous_groups).any())
+    return start_incarnation();
   persist_metadata();
 }
 
@@ -349,6 +353,7 @@ Future<Status> Replica::load_metadata() {
 Future<> Replica::persist_metadata() {
   observe_reset();
   if (!is_metadata_current_) co_return {};
+  has_seen_current_map_ |= placement_.has_read_etcd();
   identity_->set_generation(identity_->generation() + 1);
   *identity_->mutable_process_numbers() = processes_.get_numbers();
   if (placement_.is_cluster_confirmed()) {

@@ -175,6 +175,9 @@ class Replica {
 
   GroupSet current_groups_;
   GroupSet held_groups_;
+  /// Until etcd has shown its map, a later one can have groups in which the store has acknowledged
+  /// writes before its start.
+  bool has_seen_current_map_ = false;
   /// Current groups with an earlier replica set that lacks this store.
   GroupSet joined_groups_;
   GroupSet unsynchronized_groups_;

@@ -79,7 +79,7 @@ class ReplicatedStoreNode final : public StoreNode {
   Scrubber scrubber_{replica_, repairer_, blob_service_};
   Synchronizer synchronizer_;
   Sealer sealer_{replica_, repairer_};
-  ReadService read_service_{replica_, repairer_};
+  ReadService read_service_{replica_, repairer_, change_feed_};
   Reporter reporter_;
   PlacementController placement_controller_;
 };

@@ -255,6 +255,10 @@ void set_incomplete(DiskTransaction& transaction, TakeId take_id, bool needs_rep
   set_mark(transaction, TakeIndex::kIncomplete, take_id, needs_repair);
 }
 
+void set_unconfirmed(DiskTransaction& transaction, TakeId take_id, bool is_unconfirmed) {
+  set_mark(transaction, TakeIndex::kUnconfirmed, take_id, is_unconfirmed);
+}
+
 void remove_take(DiskTransaction& transaction, TakeId take_id) {
   const pb::TakeState state = read_state(transaction, take_id);
   for (const auto& user : state.users()) transaction.delete_record(make_user_key(state, user));
@@ -262,6 +266,7 @@ void remove_take(DiskTransaction& transaction, TakeId take_id) {
   delete_blobs(transaction, take_id);
   if (is_open(state)) transaction.delete_record(make_take_key(TakeIndex::kOpen, take_id));
   set_incomplete(transaction, take_id, false);
+  set_unconfirmed(transaction, take_id, false);
   const std::string state_key = make_take_key(TakeIndex::kStates, take_id);
   if (transaction.read_record(state_key)) update_digests(transaction, &state, nullptr);
   transaction.delete_record(state_key);

@@ -16,6 +16,7 @@ inline constexpr std::string_view kScrubCursorKey = "s";
 /// The first byte of the keys that continue with a take id.
 enum class TakeIndex : char {
   kBlobs = 'b',
+  kUnconfirmed = 'c',
   kUnrevised = 'n',
   kOpen = 'o',
   kQuotas = 'q',
@@ -69,6 +70,8 @@ pb::TakeState apply_fence(DiskTransaction& transaction, TakeId take_id, uint64_t
 bool is_unrevised(DiskReader& reader, TakeId take_id);
 bool is_incomplete(DiskReader& reader, TakeId take_id);
 void set_incomplete(DiskTransaction& transaction, TakeId take_id, bool needs_repair);
+/// An unconfirmed take has a deletion or erasure that may be on no other replica.
+void set_unconfirmed(DiskTransaction& transaction, TakeId take_id, bool is_unconfirmed);
 
 /// Removes every trace of the take, and leaves no tombstone.
 void remove_take(DiskTransaction& transaction, TakeId take_id);
