@@ -22,7 +22,7 @@
 // fail "stores_no_muted_frame": -E -DRELEASES_WITHOUT_FILTER
 // fail "stores_no_muted_frame": -E -DCOMMITS_AFTER_LIFT
 // fail "stores_no_muted_frame": -E -DROLLS_BACK -DCOUNTS_BEFORE_COMPARISON
-// fail "stores_no_muted_frame": -E -DROLLS_BACK -DWRITE_ROUNDS=1
+// fail "stores_no_muted_frame": -E -DROLLS_BACK -DCOUNTS_REPLACED_PROCESS
 // fail "stores_no_muted_frame": -E -DMOVES -DMOVE_COPIES_NO_FENCE
 // fail "stores_no_muted_frame": -E -DMOVES -DIGNORES_EPOCH
 // fail "holds_no_frame_forever": -E -DNEVER_LIFTS
@@ -32,9 +32,6 @@
 #endif
 #ifndef CHECK_QUORUM
 #define CHECK_QUORUM 2
-#endif
-#ifndef WRITE_ROUNDS
-#define WRITE_ROUNDS 2
 #endif
 #define MAX_NUMBER 2
 #define MAX(left, right) ((left) > (right) -> (left) : (right))
@@ -54,6 +51,16 @@ byte counted_stores = 7;
                                HAS(store_epochs, index) == (epoch))
 #endif
 
+// The stores that know of store 0's second process. A set of answers has bit 4 if one is from its
+// first process, and bit 5 if one lists the second.
+byte informed_stores;
+#define ANSWER(index) (1 << (index) | (HAS(informed_stores, index) -> 32 : ((index) == 0 -> 16 : 0)))
+#ifdef COUNTS_REPLACED_PROCESS
+#define VALID(answers) (answers)
+#else
+#define VALID(answers) (((answers) & 48) == 48 -> (answers) & 14 : (answers))
+#endif
+
 // The room's record in etcd, and the mixer's copy.
 byte record_number;
 bool is_muted;
@@ -64,7 +71,7 @@ bool knows_mute;
 byte frame_mute_number;
 
 active proctype Primary() {
-  byte number, acknowledgements, round_count, index;
+  byte number, acknowledgements, index;
   bit epoch;
   do
   :: atomic {
@@ -83,31 +90,27 @@ active proctype Primary() {
           if
           :: ANSWERS(index, epoch) ->
              fence[index] = MAX(fence[index], number);
-             acknowledgements = acknowledgements | 1 << index
+             acknowledgements = acknowledgements | ANSWER(index)
           :: else -> index = 0; break
           fi;
           index = 0
-        }
-     :: atomic {
-          COUNT(acknowledgements) >= FENCE_QUORUM && round_count < WRITE_ROUNDS ->
-          round_count++; acknowledgements = 0
         }
      :: break
      od;
      atomic {
        if
 #ifdef COMMITS_AFTER_LIFT
-       :: round_count == WRITE_ROUNDS ->
+       :: COUNT(VALID(acknowledgements)) >= FENCE_QUORUM ->
           record_number++;
 #else
-       :: round_count == WRITE_ROUNDS && number == record_number + 1 ->
+       :: COUNT(VALID(acknowledgements)) >= FENCE_QUORUM && number == record_number + 1 ->
           record_number = number;
 #endif
           is_muted = true
        // The stores or etcd did not answer, or the primary died.
        :: skip
        fi;
-       acknowledgements = 0; round_count = 0; number = 0; epoch = 0
+       acknowledgements = 0; number = 0; epoch = 0
      }
   :: is_muted -> is_muted = false
   :: break
@@ -132,12 +135,12 @@ active proctype Mixer() {
        if
        :: ANSWERS(index, epoch) ->
           seen_number = MAX(seen_number, fence[index]);
-          answers = answers | 1 << index
+          answers = answers | ANSWER(index)
        :: else
        fi;
        index = 0
      }
-  :: COUNT(answers) >= CHECK_QUORUM -> break
+  :: COUNT(VALID(answers)) >= CHECK_QUORUM -> break
 #ifdef CHECKS_AT_THE_STORE
   // Each store refuses a fenced chunk by itself, so the one without the fence accepts it.
   :: answers != 0 && seen_number <= claim -> break
@@ -192,11 +195,15 @@ active proctype RecordSync() {
 active proctype Rollback() {
   atomic {
     fence[0] = 0;
+    informed_stores = 1;
 #ifndef COUNTS_BEFORE_COMPARISON
     counted_stores = 6
 #endif
   }
+  // Its peers register the new process before it copies their take states.
+  informed_stores = 3;
   fence[0] = MAX(fence[0], fence[1]);
+  informed_stores = 7;
   atomic { fence[0] = MAX(fence[0], fence[2]); counted_stores = 7 }
 }
 #endif

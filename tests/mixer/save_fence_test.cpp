@@ -278,6 +278,7 @@ TEST_P(OutdatedStandbyTest, SavesNoMutedFrameAfterItsTakeover) {
   cluster.simulation.etcd.set_commit_delay(300ms);
   network.heal_partition(standby_cut);
   expect_capture_end(mute);
+  EXPECT_EQ(ana->session->get_unsaved_frame_count(), 0);
 }
 
 INSTANTIATE_TEST_SUITE_P(WithAndWithoutEtcd, OutdatedStandbyTest, testing::Bool());

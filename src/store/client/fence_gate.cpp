@@ -43,17 +43,22 @@ void FenceGate::start_round() {
   std::erase_if(waiting_chunks_, [](const auto& entry) { return entry.second.empty(); });
   round.pending_call_count = queries.size();
   const auto entry = rounds_.insert(rounds_.end(), std::move(round));
-  for (auto& [index, query] : queries)
-    read_fences(entry, map->stores(static_cast<int>(index)).address(), std::move(query));
+  for (auto& [index, query] : queries) {
+    const pb::PlacedStore& store = map->stores(static_cast<int>(index));
+    query.node_id = store.node_id();
+    read_fences(entry, store.address(), std::move(query));
+  }
 }
 
 Detached FenceGate::read_fences(std::list<Round>::iterator round, std::string address,
                                 StoreQuery query) {
-  const auto response = co_await environment_.transport.call<pb::ReadCaptureFencesResponse>(
+  auto response = co_await environment_.transport.call<pb::ReadCaptureFencesResponse>(
       address, query.request, kStoreCallTimeout);
   const bool is_answered = response && response->entries_size() == query.request.entries_size();
+  Voter& voter = round->voters.emplace_back(Voter{query.node_id});
+  if (is_answered) voter.process_numbers.swap(*response->mutable_process_numbers());
   for (int index = 0; index < query.request.entries_size(); ++index) {
-    apply_answer(round->checks[query.check_indexes[index]],
+    apply_answer(round->checks[query.check_indexes[index]], voter,
                  is_answered ? &response->entries(index) : nullptr);
   }
   // One flush per round keeps the requests large. Otherwise the next send takes the chunks.
@@ -63,14 +68,20 @@ Detached FenceGate::read_fences(std::list<Round>::iterator round, std::string ad
   if (has_ended) replicator_.flush_batches();
 }
 
-void FenceGate::apply_answer(TakeCheck& check, const pb::ReadCaptureFencesResponse::Entry* answer) {
+void FenceGate::apply_answer(TakeCheck& check, const Voter& voter,
+                             const pb::ReadCaptureFencesResponse::Entry* answer) {
   --check.pending_count;
   if (check.chunks.empty()) return;
+  bool has_quorum = false;
   if (answer != nullptr && answer->is_counted()) {
     merge_capture_fences(answer->fences(), check.fences);
-    ++check.counted_count;
+    has_quorum = std::ranges::any_of(check.voters, [&](const Voter* other) {
+      return !is_process_replaced(voter.node_id, voter.process_numbers, other->process_numbers) &&
+             !is_process_replaced(other->node_id, other->process_numbers, voter.process_numbers);
+    });
+    check.voters.push_back(&voter);
   }
-  if (check.counted_count == kWriteQuorum) {
+  if (has_quorum) {
     for (ClaimedChunk& chunk : std::exchange(check.chunks, {}))
       split_chunk(std::move(chunk), check.fences);
   } else if (check.pending_count == 0) {

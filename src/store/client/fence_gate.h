@@ -1,5 +1,6 @@
 #pragma once
 
+#include <boost/container/static_vector.hpp>
 #include <deque>
 #include <list>
 #include <map>
@@ -29,6 +30,12 @@ class FenceGate {
   [[nodiscard]] size_t count_bytes() const;
 
  private:
+  /// The process that gave an answer.
+  struct Voter {
+    std::string node_id;
+    ProcessNumbers process_numbers;
+  };
+
   /// The chunks of one take in one read.
   struct TakeCheck {
     TakeId take_id;
@@ -36,16 +43,19 @@ class FenceGate {
     std::vector<ClaimedChunk> chunks;
     CaptureFences fences;
     size_t pending_count = 0;
-    size_t counted_count = 0;
+    /// No two of them form a quorum.
+    boost::container::static_vector<const Voter*, kReplicaCount> voters;
   };
 
   struct Round {
     std::vector<TakeCheck> checks;
+    std::list<Voter> voters;
     size_t pending_call_count = 0;
   };
 
   /// What one store is asked in a round.
   struct StoreQuery {
+    std::string node_id;
     pb::ReadCaptureFencesRequest request;
     /// Into Round::checks, for each entry of the request.
     std::vector<size_t> check_indexes;
@@ -59,7 +69,8 @@ class FenceGate {
   void start_round();
   Detached read_fences(std::list<Round>::iterator round, std::string address, StoreQuery query);
   /// `answer` is null if the call has failed.
-  void apply_answer(TakeCheck& check, const pb::ReadCaptureFencesResponse::Entry* answer);
+  void apply_answer(TakeCheck& check, const Voter& voter,
+                    const pb::ReadCaptureFencesResponse::Entry* answer);
   void split_chunk(ClaimedChunk chunk, const CaptureFences& fences);
   void release_frames(TakeId take_id, MemberId member_id, HeldFrames& held);
   void pass_chunk(ClaimedChunk chunk);

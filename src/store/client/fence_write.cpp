@@ -9,41 +9,49 @@ namespace {
 /// Leaves a command time for its commit.
 constexpr Duration kFenceWriteTimeout = 1500ms;
 
-Future<Status> write_fence_once(Transport& transport, const pb::PlacementMap& map,
-                                const pb::WriteCaptureFenceRequest& request) {
-  struct Tally {
-    Promise<Status> promise;
-    size_t synced_count = 0;
-    size_t failed_count = 0;
-  };
-  const auto tally = std::make_shared<Tally>();
-  const auto count_response = [tally](const Result<pb::Empty>& response) {
+struct FenceWrite {
+  void add_response(StoreIndex index, Result<pb::WriteResponse> response) {
     if (response) {
-      if (++tally->synced_count == kWriteQuorum) tally->promise.resolve({});
-    } else if (++tally->failed_count > kReplicaCount - kWriteQuorum) {
-      tally->promise.resolve(Error{ErrorCode::kUnavailable, response.error().message});
+      answers.emplace_back(index, std::move(*response));
+    } else {
+      failures +=
+          "; " + map->stores(static_cast<int>(index)).node_id() + ": " + response.error().message;
     }
-  };
-  for (const StoreIndex index : get_replicas(get_group(map, request.take().room_id()))) {
-    transport.call<pb::Empty>(map.stores(index).address(), request, kFenceWriteTimeout)
-        .then(count_response);
+    if (has_write_quorum(*map, answers, [](const pb::WriteResponse&) { return true; })) {
+      promise.resolve({});
+    } else if (--pending_count == 0 || answers.size() + pending_count < kWriteQuorum) {
+      promise.resolve(
+          Error{ErrorCode::kUnavailable, "too few replicas synced the fence" + failures});
+    }
   }
-  return tally->promise.get_future();
-}
+
+  MapPointer map;
+  Promise<Status> promise;
+  Answers<pb::WriteResponse> answers;
+  std::string failures;
+  size_t pending_count = kReplicaCount;
+};
 
 }  // namespace
 
-Future<Status> write_capture_fence(Environment environment, MapPointer map, TakeId take_id,
+Future<Status> write_capture_fence(Transport& transport, const MapPointer& map, TakeId take_id,
                                    pb::CaptureFence fence) {
-  if (!map) co_return make_no_map_error();
+  if (!map) return make_ready_future<Status>(make_no_map_error());
+  const pb::PlacementGroup& group = get_group(*map, take_id.room_id);
   auto request = make_take_message<pb::WriteCaptureFenceRequest>(take_id);
-  request.set_group_epoch(get_group(*map, take_id.room_id).epoch());
+  request.set_group_epoch(group.epoch());
   *request.mutable_fence() = std::move(fence);
-  const Status status = co_await write_fence_once(environment.transport, *map, request);
-  if (!status) co_return status;
-  // The first store to answer may since have lost its disk, and have compared itself with its peers
-  // before the second one had the fence. A comparison that starts from now on finds the fence.
-  co_return co_await write_fence_once(environment.transport, *map, request);
+  const auto write = std::make_shared<FenceWrite>();
+  write->map = map;
+  for (const StoreIndex index : get_replicas(group)) {
+    transport
+        .call<pb::WriteResponse>(map->stores(static_cast<int>(index)).address(), request,
+                                 kFenceWriteTimeout)
+        .then([write, index](Result<pb::WriteResponse> response) {
+          write->add_response(index, std::move(response));
+        });
+  }
+  return write->promise.get_future();
 }
 
 }  // namespace cuckoo::store

@@ -7,7 +7,7 @@
 namespace cuckoo::store {
 
 /// As TakeWriter::write_fence(). `map` may be null.
-Future<Status> write_capture_fence(Environment environment, MapPointer map, TakeId take_id,
+Future<Status> write_capture_fence(Transport& transport, const MapPointer& map, TakeId take_id,
                                    pb::CaptureFence fence);
 
 }  // namespace cuckoo::store

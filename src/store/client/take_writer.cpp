@@ -126,7 +126,8 @@ class ChunkingTakeWriter final : public TakeWriter {
   }
 
   Future<Status> write_fence(TakeId take_id, pb::CaptureFence fence) override {
-    return write_capture_fence(environment_, replicator_.get_map(), take_id, std::move(fence));
+    return write_capture_fence(environment_.transport, replicator_.get_map(), take_id,
+                               std::move(fence));
   }
 
   void release_room(RoomId room_id) override {

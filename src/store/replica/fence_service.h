@@ -10,7 +10,7 @@ class FenceService {
   explicit FenceService(Replica& replica);
 
  private:
-  Future<Result<pb::Empty>> write_fence(pb::WriteCaptureFenceRequest request);
+  Future<Result<pb::WriteResponse>> write_fence(pb::WriteCaptureFenceRequest request);
   Future<Result<pb::ReadCaptureFencesResponse>> read_fences(pb::ReadCaptureFencesRequest request);
 
   Replica& replica_;
