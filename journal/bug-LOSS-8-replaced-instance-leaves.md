@@ -34,3 +34,5 @@ the take waits 20 s for it. One new field in the room's record, and two in the e
 **Rejected.** Telling the runs apart by their tickets fails for an app that reuses its ticket. Refusing every such leave
 would keep the seat of each relaunched app for 60 s. The first version also refused it until the primary had seen the
 declaration; an independent tester showed that a run whose declaration is uploaded then could not leave.
+
+**Outcome.** A member's own leave without `Instance-Id` now gets 400, and the code for earlier apps above is deleted. See [the version boundary](version-boundary.md).

@@ -25,3 +25,5 @@ as one who is, so no fix keeps the latter's frames.
 For a song with a length, the refusal was built again, and again gave an honest app on libcuckoo of f00763d `CUCKOO_DATA_LOSS` ([WRONG-17](bug-WRONG-17-take-past-song-end.md)).
 That app records about 12 frames whenever it reconnects, however long after the song, and one such frame is all that a member needs to lengthen the take. So no limit on
 position or count separates the two. Ending the files at the song's length would cut frames from takes that are stored today.
+
+**Outcome.** Frames past a song's length are refused, and without a length those from `max_overrun_s` after the stop. See [refused frames](refused-frames.md). Tests: `UploadPermissionTest.FramesPastTheSongsLengthAreRefused`, `WithoutALengthFramesPastTheMaximumOverrunAreRefused`.

@@ -16,3 +16,5 @@ f00763d matches only ids.
 **What remains has no fix.** f00763d compares a ticket's user id with the entry's, and has no other check. A record that it could match would contain the erased id, which the first test forbids.
 Keeping the id, and the erasure incomplete until the room closes, would break P9 in every cluster for the sake of a downgrade.
 `ErasedUserRollbackTest.KnownIssueEarlierMixersCannotMatchTheRevocation` and `tests/repro/operator/rollback_undoes_removal_of_erased_user.py` are the expected failures.
+
+**Outcome.** A node of an earlier release can read neither etcd's keys nor a store's directory, so there is no return. See [the version boundary](version-boundary.md).

@@ -35,3 +35,5 @@ downlink exceed 300 ms, who would again get `CUCKOO_DATA_LOSS` while online (WRO
 bytes each. After 2,000 in a take, an unmute of that singer gets 409 until the stop, and a new join starts muted. At first that join got 409 too, which broke L16. Without a limit, eight hours
 of mutes would not fit in a participant blob of 32 KiB. After the stop, gaps beyond 2,100 are admitted, which affects only
 frames past the take's end. Nodes of earlier releases ignore the list. Tests: `CaptureWindowsTest.EveryOneOfManyMutesStaysExcluded` and `CaptureGapLimitTest`.
+
+**Outcome.** The second is gone; the skew of 300 ms stays. See [refused frames](refused-frames.md). Tests: `MixRoomTest.RefusesFramesPastTheSkewOfAMuteAndPastTheSongsEnd`, `OutageTest.MuteThatArrivesLateSavesNothingPastTheSkewAndIsNoLoss`.

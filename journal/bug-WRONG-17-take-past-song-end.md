@@ -38,3 +38,5 @@ It stops capturing only at a stop event, which must have committed, or while its
 `UploadPermissionTest.TalkAfterTheSongOfAnEarlierAppShouldNotBeSaved` is the expected failure.
 
 **A wrong guess.** Simulated seed 52000867, whose mixes kept a song's stamps for 1.4 s after its stop, was listed here. That stop was a command, and the cause was [WRONG-25](bug-WRONG-25-seek-announced-late.md).
+
+**Outcome.** Mixers and coordinators refuse such frames from every client; the library of f00763d reports them as lost. See [refused frames](refused-frames.md).

@@ -28,3 +28,5 @@ now does it (`marker_removal_blocks_on_hung_disk.py`).
 
 The remaining fault is in that library's binary. It accepts only a marker or a final checkpoint, and either one, if written before the kill, would also survive a power loss that lost frames.
 An independent review found that this holds only for the reboot. For a slow disk, linking the files in `/dev/shm` too was not attempted.
+
+**Outcome.** That library is no longer supported, and the link is no longer written. See [the version boundary](version-boundary.md).

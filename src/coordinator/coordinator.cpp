@@ -45,7 +45,7 @@ class CoordinatorService final : public Coordinator {
         take_api_(environment.scheduler, authenticator_, room_eraser_, *store_, take_reader_),
         download_api_(environment.scheduler, take_reader_, std::move(options.render_workers)),
         upload_api_(environment.scheduler, environment.key_value_store, take_reader_, *store_,
-                    room_router_),
+                    room_router_, options.max_overrun),
         api_router_(environment.scheduler, authenticator_) {
     cluster_api_.add_routes(api_router_);
     room_api_.add_routes(api_router_);

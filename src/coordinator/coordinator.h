@@ -29,6 +29,8 @@ struct CoordinatorOptions {
   /// Any one of these is accepted, so that a key can be rotated without downtime.
   std::vector<std::string> api_keys;
   RenderWorkers render_workers;
+  /// How long after the stop of a song without a length a singer's frames are accepted.
+  Duration max_overrun = 1h;
 };
 
 /// Serves the HTTP API and recovers rooms that lost all their mixers. It keeps only caches, so any

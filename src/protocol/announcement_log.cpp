@@ -5,6 +5,7 @@
 
 #include <numeric>
 
+#include "protocol/capture.h"
 #include "protocol/room_state.h"
 #include "protocol/wire.h"
 
@@ -13,6 +14,11 @@ namespace {
 
 constexpr size_t kLengthBytes = 2;
 constexpr size_t kMacBytes = 16;
+constexpr Tick kMuteBackdateTicks = 1s / kFrameDuration - kCaptureSkewTicks;
+
+bool is_mute(const pb::RoomEvent& event) {
+  return event.command().kind() == pb::COMMAND_SET_MUTED && event.command().flag();
+}
 
 Key compute_mac(const Key& cluster_secret, RoomId room_id, ByteSpan event) {
   return compute_hmac(cluster_secret, "cuckoo announcement 1", {get_object_bytes(room_id), event});
@@ -60,8 +66,13 @@ EventOutline read_outline(ByteSpan event) {
 
 }  // namespace
 
+void backdate_mute(pb::RoomEvent& event) {
+  if (is_mute(event)) event.set_tick(event.tick() - kMuteBackdateTicks);
+}
+
 std::vector<uint8_t> write_announcement(const Key& cluster_secret, RoomId room_id,
-                                        const pb::RoomEvent& event) {
+                                        pb::RoomEvent event) {
+  backdate_mute(event);
   const std::string event_bytes = event.SerializeAsString();
   const Key mac = compute_mac(cluster_secret, room_id, as_byte_span(event_bytes));
   std::vector<uint8_t> bytes(kLengthBytes + kMacBytes + event_bytes.size());
@@ -75,6 +86,7 @@ ByteSpan read_announcement(ByteSpan& bytes, pb::RoomEvent& event) {
   if (announcement.empty()) return {};
   const ByteSpan event_bytes = get_event_bytes(announcement);
   if (!event.ParseFromArray(event_bytes.data(), static_cast<int>(event_bytes.size()))) return {};
+  if (is_mute(event)) event.set_tick(event.tick() + kMuteBackdateTicks);
   return announcement;
 }
 

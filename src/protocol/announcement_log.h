@@ -12,10 +12,15 @@ class RoomEvent;
 
 namespace cuckoo::protocol {
 
+/// A client of protocol revision 0 ignores a mixer's refusal, and uploads its backlog only if that
+/// reaches 1 s past a mute's tick. For a mute, this subtracts 700 ms from the tick, modulo 2^32, so
+/// that such a client uploads exactly when a frame is refused.
+void backdate_mute(pb::RoomEvent& event);
+
 /// A committed pb::RoomEvent as it travels in media packets: a uint16 length, a 16-byte code that
-/// lets a mixer trust a copy relayed by a client, and the serialized event.
+/// lets a mixer trust a copy relayed by a client, and the serialized event after backdate_mute().
 std::vector<uint8_t> write_announcement(const Key& cluster_secret, RoomId room_id,
-                                        const pb::RoomEvent& event);
+                                        pb::RoomEvent event);
 
 /// Parses the first announcement of `bytes` into `event` and removes it from `bytes`. Returns its
 /// encoded form, or an empty span at the end or on malformed input. Does not check the code.

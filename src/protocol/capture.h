@@ -26,10 +26,6 @@ inline constexpr size_t kMaxUploadBytes = 256 << 10;
 inline constexpr Duration kUploadPeriod = 7 * 24h;
 /// The frame that a client is capturing lies within this many ticks of the room clock.
 inline constexpr Tick kCaptureSkewTicks = 15;
-/// A mixer saves a muted member's frames for this long after the mute's tick, unless the member
-/// knew of the mute. A client that has captured later ones must upload them, which tells it those
-/// that are refused.
-inline constexpr Tick kMuteGraceTicks = 50;
 
 /// An uplink frame with this stamp has a serialized pb::CaptureDeclaration as its payload.
 constexpr Stamp make_declaration_stamp(uint32_t take_number) { return {0, 0, take_number}; }

@@ -10,6 +10,7 @@ namespace cuckoo::protocol {
 CapturePermit::CapturePermit(const pb::TakeDescription& take, const pb::Participant& participant,
                              uint64_t instance_id)
     : take_number_(take.number()),
+      song_end_(get_song_end(take.song())),
       fence_number_(participant.fence_number()),
       instance_id_(instance_id) {
   for (const pb::Segment& segment : take.segments()) {
@@ -35,17 +36,15 @@ std::optional<int64_t> CapturePermit::find_capture_tick(Stamp stamp) const {
   return segment->tick_offset + stamp.frame_index;
 }
 
-const CapturePermit::Window* CapturePermit::find_window(int64_t tick, int64_t grace_ticks) const {
-  const auto window = std::ranges::upper_bound(windows_, tick - grace_ticks, {}, &Window::end_tick);
+const CapturePermit::Window* CapturePermit::find_window(int64_t tick) const {
+  const auto window = std::ranges::upper_bound(windows_, tick, {}, &Window::end_tick);
   return window != windows_.end() && tick >= window->first_tick ? &*window : nullptr;
 }
 
-bool CapturePermit::allows_tick(int64_t tick, int64_t grace_ticks) const {
-  return find_window(tick, grace_ticks) != nullptr;
-}
+bool CapturePermit::allows_tick(int64_t tick) const { return find_window(tick) != nullptr; }
 
 bool CapturePermit::owns_tick(int64_t tick) const {
-  const Window* window = find_window(tick, 0);
+  const Window* window = find_window(tick);
   return window != nullptr && !window->is_shared;
 }
 

@@ -30,8 +30,10 @@ class CapturePermit {
   /// missed a segment's end counts on, so the tick can lie in a later segment.
   [[nodiscard]] std::optional<int64_t> find_capture_tick(Stamp stamp) const;
 
-  /// True if the run had a singer's seat at `tick`, unmuted, or up to `grace_ticks` earlier.
-  [[nodiscard]] bool allows_tick(int64_t tick, int64_t grace_ticks = 0) const;
+  /// False for a position past the end of the take's song, which no run may add.
+  [[nodiscard]] bool is_in_song(Stamp stamp) const { return stamp.frame_index < song_end_; }
+  /// True if the run had a singer's seat at `tick`, unmuted.
+  [[nodiscard]] bool allows_tick(int64_t tick) const;
   /// True if `tick` is allowed to this run and to no other.
   [[nodiscard]] bool owns_tick(int64_t tick) const;
 
@@ -49,9 +51,10 @@ class CapturePermit {
     bool is_shared = false;
   };
 
-  [[nodiscard]] const Window* find_window(int64_t tick, int64_t grace_ticks) const;
+  [[nodiscard]] const Window* find_window(int64_t tick) const;
 
   uint32_t take_number_;
+  uint32_t song_end_;
   uint32_t fence_number_;
   uint64_t instance_id_;
   std::vector<Segment> segments_;

@@ -34,6 +34,16 @@ void transfer_epoch(CompactReader& reader, Epoch& epoch) {
   epoch = make_epoch(counter, primary_id);
 }
 
+/// For a field that ends a body, so that a reader of protocol revision 0 ignores it.
+void transfer_trailing_offset(CompactWriter& writer, std::optional<uint32_t> value, uint32_t base) {
+  if (value) writer.transfer_offset(*value, base);
+}
+
+void transfer_trailing_offset(CompactReader& reader, std::optional<uint32_t>& value,
+                              uint32_t base) {
+  if (!reader.get_remaining().empty()) reader.transfer_offset(value.emplace(), base);
+}
+
 void transfer_stamp(auto& wire, auto& stamp) {
   wire.transfer_varint(stamp.take_number, stamp.segment, stamp.frame_index);
 }
@@ -105,6 +115,7 @@ void transfer_downlink(auto& wire, auto& packet) {
     wire.transfer_duration(mix.suggested_lead);
     wire.transfer_bytes(mix.payload);
   }
+  transfer_trailing_offset(wire, progress.refused_serial, progress.saved_end);
 }
 
 bool has_valid_payloads(const auto& frames, size_t count) {

@@ -107,6 +107,8 @@ struct SaveProgress {
   /// The newest run of saved serials, which can lie past a backlog.
   uint32_t saved_run_end = 0;
   uint8_t saved_run_length = 0;
+  /// A frame within the save window that this mixer will never save. Only its upload settles it.
+  std::optional<uint32_t> refused_serial;
 };
 
 struct DownlinkPacket {

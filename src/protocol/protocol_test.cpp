@@ -117,20 +117,22 @@ TEST(MediaPackets, ExtremeValuesRoundTripWithinTheStatedOverhead) {
   EXPECT_EQ(read.frames[0].serial, kMax / 2);
   EXPECT_TRUE(read.frames[0].is_reduced);
 
-  DownlinkPacket downlink{.epoch = UINT64_MAX,
-                          .sequence = kMax,
-                          .acknowledged_counter = kMax,
-                          .hold_time = kMinDuration,
-                          .room_time = time,
-                          .save_progress = {kMax, kMax / 2, UINT64_MAX, kMax / 2, 64},
-                          .path_token = 1,
-                          .announcements = payload,
-                          .mix_count = 1};
+  DownlinkPacket downlink{
+      .epoch = UINT64_MAX,
+      .sequence = kMax,
+      .acknowledged_counter = kMax,
+      .hold_time = kMinDuration,
+      .room_time = time,
+      .save_progress = {kMax, kMax / 2, UINT64_MAX, kMax / 2, 64, kMax + (kSaveWindowFrames - 1)},
+      .path_token = 1,
+      .announcements = payload,
+      .mix_count = 1};
   downlink.mixes[0] = {true, kMax,         {kMax, kMax, kMax}, UINT16_MAX,   1,
                        2,    kMinDuration, kMinDuration,       kMinDuration, payload};
   const ByteSpan downlink_bytes = write_downlink({}, downlink, cipher, sent);
   EXPECT_LE(downlink_bytes.size(), max_size);
   const SaveProgress progress = read_downlink(downlink_bytes, cipher, received)->save_progress;
+  EXPECT_EQ(progress.refused_serial, kMax + (kSaveWindowFrames - 1));
   EXPECT_EQ(progress.accepted_end, kMax / 2);
   EXPECT_EQ(progress.accepted_mask, UINT64_MAX);
 }
@@ -227,6 +229,23 @@ TEST(Announcements, ExtendATimelineWhateverTheWireTypesOfOtherFields) {
   Timeline timeline;
   EXPECT_EQ(extend_timeline(timeline, 1, secrets, 5, write_announcement(kSecret, 5, event)), 2);
   EXPECT_EQ(timeline.get_stamp(250), (Stamp{2, 50}));
+}
+
+TEST(MuteAnnouncementTest, AClientOfRevisionZeroReadsATickOneSecondBeforeTheFirstRefusedFrame) {
+  for (const Tick tick : {3U, 1000U}) {
+    pb::RoomEvent mute;
+    mute.set_tick(tick);
+    mute.mutable_command()->set_kind(pb::COMMAND_SET_MUTED);
+    mute.mutable_command()->set_flag(true);
+    const std::vector<uint8_t> announcement = write_announcement({}, 5, mute);
+    pb::RoomEvent event;
+    ASSERT_TRUE(
+        event.ParseFromArray(&announcement[18], static_cast<int>(announcement.size() - 18)));
+    EXPECT_EQ(event.tick() + 50, tick + 15);
+    ByteSpan bytes = announcement;
+    ASSERT_FALSE(read_announcement(bytes, event).empty());
+    EXPECT_EQ(event.tick(), tick);
+  }
 }
 
 }  // namespace

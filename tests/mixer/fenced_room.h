@@ -118,6 +118,6 @@ struct FencedRoom {
 };
 
 /// From a mute's or removal's tick to the first one that is not saved.
-inline constexpr Tick kMuteDelayTicks = protocol::kMuteGraceTicks;
+inline constexpr Tick kMuteDelayTicks = protocol::kCaptureSkewTicks;
 
 }  // namespace cuckoo::test

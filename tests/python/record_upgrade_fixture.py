@@ -31,14 +31,16 @@ def record_take(cluster: Cluster, user_ids: list[str]) -> str:
     room_id = cluster.call_api("create_room", {"seat_count": 2})["room_id"]
     singers = [join_room(cluster, room_id, user_id) for user_id in user_ids]
     with run_clients(*singers):
-        singers[0].send_command("set_song", song={"id": "song-1", "frame_count": 50})
+        singers[0].send_command("set_song", song={"id": "song-1", "frame_count": 500})
         singers[0].send_command("play")
+        wait_until(lambda: singers[0].saved_end >= 50)
+        singers[0].send_command("stop")
         take_id: str = cluster.call_api("list_room_takes", room_id=room_id)["takes"][0]["take_id"]
         wait_until(lambda: cluster.call_api("get_take", take_id=take_id)["state"] == "finished")
     cluster.call_api("send_command", {"kind": "close"}, room_id=room_id)
     segment = cluster.call_api("get_take", take_id=take_id)["stems"][0]["ranges"][0]["segment"]
     upload = capture_pb2.UploadRequest(take_number=segment)
-    upload.runs.add(segment=segment, first_frame_index=50, payloads=[b"\xf8" + bytes(159)] * 5)
+    upload.runs.add(segment=segment, first_frame_index=200, payloads=[b"\xf8" + bytes(159)] * 5)
     cluster.call_api("upload_frames", upload.SerializeToString(), bearer=singers[0].upload_token)
     wait_until(lambda: cluster.call_api("get_take", take_id=take_id)["manifest_revision"] == 2)
     return take_id

@@ -8,6 +8,7 @@
 #include "coordinator/export/stem_packets.h"
 #include "emulation/virtual_member.h"
 #include "harness/load/fault_injector.h"
+#include "protocol/capture.h"
 #include "tests/upload/upload_fixture.h"
 
 namespace cuckoo::test {
@@ -511,6 +512,25 @@ TEST_F(OutageTest, SingerWhoIsMutedWhileOfflineAddsNothingAfterTheMute) {
     EXPECT_TRUE(get_participant(read_finished_take(), "ana").is_complete());
     EXPECT_NEAR(read_stem("ana").size(), 475, 25);
   }
+}
+
+TEST_F(OutageTest, MuteThatArrivesLateSavesNothingPastTheSkewAndIsNoLoss) {
+  sing_for(3s);
+  ana.drops_downlink = true;
+  const pb::RoomEvent mute = apply_command(pb::COMMAND_SET_MUTED, "ana", true);
+  world.run_for(600ms);
+  ana.drops_downlink = false;
+  world.run_for(2s);
+  ana.leave_room();
+  ASSERT_TRUE(world.run_until([&] { return ana.end_status.has_value(); }, 2s));
+  EXPECT_TRUE(*std::exchange(ana.end_status, {}));
+  apply_command(pb::COMMAND_STOP);
+  const api::Take take = read_finished_take();
+  EXPECT_TRUE(take.is_complete());
+  const uint32_t end_index =
+      mute.tick() + protocol::kCaptureSkewTicks - take.description().segments(0).start_tick();
+  EXPECT_GT(ana.captured_payloads.rbegin()->first.frame_index, end_index + 10);
+  EXPECT_EQ(read_stem("ana").rbegin()->first.frame_index, end_index - 1);
 }
 
 TEST_F(OutageTest, AppThatIsKilledWhileOfflineLosesNothing) {

@@ -591,18 +591,26 @@ TEST_F(UploadPermissionTest, UploadTokenFreesOnlyTheSeatOfItsOwnRun) {
   }
 }
 
-// Expected failure: the libcuckoo of f00763d sends such frames while the stop is late.
-TEST_F(UploadPermissionTest, TalkAfterTheSongOfAnEarlierAppShouldNotBeSaved) {
+TEST_F(UploadPermissionTest, FramesPastTheSongsLengthAreRefused) {
   finish_take_after(1s);
   set_song_length(100);
   start_take();
   world.run_for(5s);
   pb::UploadRequest upload = make_upload(0, 150);
   upload.mutable_runs(0)->set_segment(take_id.number);
-  send_upload(ana, upload);
-  const api::Take take = read_finished_take();
-  EXPECT_GE(read_stem("ana").size(), 100);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(take.frame_count(), 100) << "WRONG-17", "WRONG-17");
+  EXPECT_EQ(send_upload(ana, upload), "100-150");
+  EXPECT_EQ(read_finished_take().frame_count(), 100);
+  EXPECT_EQ(read_stem("ana").size(), 100);
+}
+
+TEST_F(UploadPermissionTest, WithoutALengthFramesPastTheMaximumOverrunAreRefused) {
+  world.run_for(2s);
+  const uint32_t end_index =
+      get_frame_index(apply_command(pb::COMMAND_STOP).segment().start_tick()) + 1h / kFrameDuration;
+  read_finished_take();
+  jump_wall_clocks(2h);
+  EXPECT_EQ(send_upload(ana, make_upload(end_index - 5, end_index + 5)),
+            fmt::format("{}-{}", end_index, end_index + 5));
 }
 
 }  // namespace

@@ -77,6 +77,9 @@ std::vector<Setting> bind_role_settings(NodeConfig& config) {
       {"tls_key_file", &config.tls_key_file, "PEM private key of tls_cert_file"},
       {"behind_tls_proxy", &config.behind_tls_proxy,
        "Serve plain HTTP off loopback, because a proxy terminates TLS"},
+      {"max_overrun_s", &config.max_overrun_s,
+       "In a song without a length, frames sung this long after the stop are refused. At least "
+       "900"},
   };
 }
 

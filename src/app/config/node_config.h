@@ -55,6 +55,7 @@ struct NodeConfig {
   std::filesystem::path tls_cert_file;
   std::filesystem::path tls_key_file;
   bool behind_tls_proxy = false;
+  uint32_t max_overrun_s = 3600;
 };
 
 /// Returns the settings that config.role has. Each is both a TOML key and a flag.

@@ -41,6 +41,10 @@ class CoordinatorService final : public Service {
     options.cluster_secret = context.cluster_secrets.front();
     options.accepted_secrets = {context.cluster_secrets.begin() + 1, context.cluster_secrets.end()};
     options.api_keys = *api_keys;
+    options.max_overrun = context.config.max_overrun_s * 1s;
+    // A mixer saves a connected singer's frames for that long after the stop.
+    if (options.max_overrun < 15min)
+      return config::make_setting_error("max_overrun_s", "must be at least 900");
     const size_t worker_count = std::clamp<size_t>(platform::get_allowed_cores().size(), 2, 8);
     options.render_workers = render_threads_.emplace(loop, worker_count).get_workers();
     coordinator_ =

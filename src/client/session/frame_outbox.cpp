@@ -83,6 +83,7 @@ void FrameOutbox::mark_saved(uint32_t begin_serial, uint32_t end_serial) {
 }
 
 void FrameOutbox::confirm_saved(const protocol::SaveProgress& progress) {
+  if (progress.refused_serial) refused_serial_ = progress.refused_serial;
   mark_saved(0, progress.saved_end);
   mark_saved(progress.saved_run_end - progress.saved_run_length, progress.saved_run_end);
   while (!unsaved_.empty() && unsaved_.front().is_saved) unsaved_.pop_front();

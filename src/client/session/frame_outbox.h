@@ -32,6 +32,10 @@ class FrameOutbox {
                              protocol::UplinkPacket& packet, size_t& byte_budget);
 
   void confirm_saved(const protocol::SaveProgress& progress);
+  /// True while it holds a frame that a mixer has refused.
+  [[nodiscard]] bool has_refused_frame() const {
+    return refused_serial_ && *refused_serial_ - get_first_unsaved_serial() < unsaved_.size();
+  }
   /// Drops the oldest frames as long as `state` does not list their take as writable.
   void drop_unwritable(const pb::RoomState& state);
   /// Drops the oldest frames as long as they belong to the take with `take_number`.
@@ -70,6 +74,7 @@ class FrameOutbox {
   std::function<void(Stamp)> save_handler_;
   uint32_t max_settled_sequence_ = UINT32_MAX;
   uint32_t next_serial_ = 0;
+  std::optional<uint32_t> refused_serial_;
   std::deque<StoredFrame> unsaved_;
   /// Newest first.
   std::array<StoredFrame, kRecentFrameCount> recent_;

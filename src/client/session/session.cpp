@@ -32,6 +32,8 @@ constexpr Duration kLeaveRetryInterval = 500ms;
 /// How long the end of a session waits for the empty declarations of takes that it missed.
 constexpr Duration kMissedTakeTimeout = 3s;
 constexpr Duration kEndPollInterval = 50ms;
+/// A member that has captured for longer after its mute was offline, and reports a loss.
+constexpr Tick kMaxMuteDelayTicks = 1s / kFrameDuration;
 
 bool is_transient(const Error& error) {
   return error.code == ErrorCode::kUnavailable || error.code == ErrorCode::kUnknownOutcome;
@@ -328,14 +330,21 @@ class RoomSession final : public Session, public std::enable_shared_from_this<Ro
            (event.has_member() && event.member().instance_id() != instance_id_);
   }
 
+  /// The servers refuse the frames that were captured while the mute's event was on its way.
+  void settle_muted_frames(Tick mute_tick) {
+    const Tick first_refused_tick = mute_tick + protocol::kCaptureSkewTicks;
+    if (last_captured_tick_ < first_refused_tick) return;
+    if (last_captured_tick_ < mute_tick + kMaxMuteDelayTicks)
+      recorder_.mark_muted_frames(last_captured_tick_ + 1 - first_refused_tick);
+    recorder_.release_takes();
+  }
+
   void apply_event(const pb::RoomEvent& event) {
     if (has_ended_ || event.sequence() != state_.sequence() + 1) return;
     protocol::apply_event(state_, event);
     const pb::Member* member = protocol::find_member(state_, member_.id());
     if (member != nullptr && member->join_sequence() == member_.join_sequence()) {
-      if (member->is_muted() && !member_.is_muted() &&
-          last_captured_tick_ >= event.tick() + protocol::kMuteGraceTicks)
-        recorder_.release_takes();
+      if (member->is_muted() && !member_.is_muted()) settle_muted_frames(event.tick());
       if (member_.is_muted()) min_capture_tick_ = event.tick();
       member_ = *member;
     } else if (event.command().user_id() == member_.user_id() && is_end_of_run(event)) {

@@ -99,6 +99,8 @@ void TakeRecorder::add_frame(const CapturedFrame& frame) {
 
 void TakeRecorder::advance_takes(const pb::RoomState& state, Stamp min_capture_stamp) {
   std::erase_if(takes_, [](const auto& take) { return take->is_finished(); });
+  // Only a coordinator's refusal is final, because an earlier primary can have saved the frame.
+  if (outbox_.has_refused_frame()) release_takes();
   for (const auto& take : takes_) {
     const uint32_t take_number = take->get_id().number;
     if (has_capture_ended(state, take_number, min_capture_stamp)) declare_take(*take);
@@ -115,6 +117,11 @@ void TakeRecorder::close_takes() {
 void TakeRecorder::release_takes() {
   for (const auto& take : takes_) spool_.release_take(*take);
   outbox_.drop_unwritable({});
+}
+
+void TakeRecorder::mark_muted_frames(size_t frame_count) {
+  for (auto take = takes_.rbegin(); take != takes_.rend(); ++take)
+    frame_count -= (*take)->mark_muted_frames(frame_count);
 }
 
 void TakeRecorder::end_run(bool knows_every_take) {

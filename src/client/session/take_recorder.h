@@ -37,6 +37,8 @@ class TakeRecorder {
   void close_takes();
   /// Moves everything from the outbox to the upload.
   void release_takes();
+  /// As SpooledTake::mark_muted_frames(), over all takes.
+  void mark_muted_frames(size_t frame_count);
   /// Closes and releases every take. Unless the run has seen every event up to the end of its seat,
   /// the spool also declares the takes that it missed.
   void end_run(bool knows_every_take);

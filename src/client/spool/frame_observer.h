@@ -9,7 +9,8 @@ class FrameObserver {
  public:
   virtual ~FrameObserver() = default;
   /// Exactly one of these two follows for each frame. A frame is abandoned only if the servers
-  /// refuse it for good.
+  /// refuse it for good. Neither follows for a refused frame that was captured while a mute was on
+  /// its way to the connected client.
   virtual void on_frame_saved(Stamp /*stamp*/) {}
   virtual void on_frame_abandoned(Stamp /*stamp*/) {}
   /// The servers have saved the declaration of what the run captured for this take.

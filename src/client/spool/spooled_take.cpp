@@ -161,6 +161,13 @@ void SpooledTake::mark_saved(Stamp stamp) {
   }
 }
 
+size_t SpooledTake::mark_muted_frames(size_t frame_count) {
+  frame_count = std::min(frame_count, frames_.size());
+  for (size_t index = frames_.size() - frame_count; index < frames_.size(); ++index)
+    frames_[index].is_muted = true;
+  return frame_count;
+}
+
 void SpooledTake::release_for_upload() {
   released_end_ = end_stamp_;
   is_released_ = is_closed_;
@@ -191,12 +198,14 @@ void SpooledTake::finish_upload(const pb::UploadRequest& request,
                                 const pb::UploadResponse& response) {
   pb::CaptureDeclaration& declaration = *checkpoint_.mutable_declaration();
   uint64_t refused_count = 0;
+  uint64_t lost_count = 0;
   for (const Stamp stamp : list_stamps(request)) {
     PendingFrame* frame = find_unsaved_frame(stamp);
     if (frame == nullptr) continue;
     const bool is_refused = contains_stamp(response.refused_ranges(), stamp);
     if (is_refused) {
       ++refused_count;
+      if (!frame->is_muted) ++lost_count;
       protocol::remove_declared_frame(declaration, stamp, as_byte_span(frame->payload));
     }
     settle_frame(*frame, !is_refused);
@@ -209,7 +218,11 @@ void SpooledTake::finish_upload(const pb::UploadRequest& request,
       checkpoint_.set_is_version_raised(true);
     }
     checkpoint_.set_is_declared(false);
-    record_loss(refused_count, "the singer was muted, had left or was removed at their positions");
+  }
+  if (lost_count > 0) {
+    record_loss(lost_count,
+                "the singer was muted, had left or was removed at their positions, or those are "
+                "too far past the take's end");
   }
   remove_settled_frames();
   if (request.has_declaration()) mark_declared();
@@ -291,7 +304,7 @@ void SpooledTake::settle_frame(PendingFrame& frame, bool is_saved) {
   frame.is_settled = true;
   --unsaved_count_;
   if (is_saved) ++totals_.saved_count;
-  if (observer_ == nullptr) return;
+  if (observer_ == nullptr || (!is_saved && frame.is_muted)) return;
   const Stamp stamp{frame.stamp.segment, frame.stamp.frame_index, checkpoint_.take_number()};
   is_saved ? observer_->on_frame_saved(stamp) : observer_->on_frame_abandoned(stamp);
 }

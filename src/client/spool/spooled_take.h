@@ -51,6 +51,9 @@ class SpooledTake {
   void close_take();
   /// A mixer has saved the frame, or with a declaration's stamp, the declaration.
   void mark_saved(Stamp stamp);
+  /// The newest `frame_count` frames were captured after a mute, so their refusal is no loss.
+  /// Returns how many of them the take holds.
+  size_t mark_muted_frames(size_t frame_count);
   /// The mixers will not save the frames added so far, nor the declaration if the take is closed.
   void release_for_upload();
 

@@ -12,6 +12,8 @@ struct PendingFrame {
   Stamp stamp;
   /// Saved or given up, but kept until all earlier frames are.
   bool is_settled = false;
+  /// Its refusal is no loss.
+  bool is_muted = false;
   std::string payload;
 };
 

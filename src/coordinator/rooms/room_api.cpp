@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include "coordinator/http/api_views.h"
+#include "protocol/announcement_log.h"
 #include "protocol/packet_type.h"
 #include "protocol/room_state.h"
 
@@ -226,6 +227,8 @@ ApiReply RoomApi::join_room(ApiRequest request) {
     join.mutable_join()->set_requests_token_first(true);
   Result<pb::JoinGrant> grant = co_await room_router_.join_room(join);
   if (!grant) co_return grant.error();
+  if (body->protocol_revision() == 0)
+    std::ranges::for_each(*grant->mutable_recent_events(), protocol::backdate_mute);
   const WallTime clock_origin =
       environment_.scheduler.get_wall_time() - get_tick_start(grant->tick()).time_since_epoch();
   grant->set_upload_token(

@@ -59,12 +59,14 @@ Error make_deleted_take_error(TakeId take_id) {
 }  // namespace
 
 UploadApi::UploadApi(Scheduler& scheduler, cluster::KeyValueStore& key_value_store,
-                     TakeReader& take_reader, store::StoreClient& store, RoomRouter& room_router)
+                     TakeReader& take_reader, store::StoreClient& store, RoomRouter& room_router,
+                     Duration max_overrun)
     : scheduler_(scheduler),
       key_value_store_(key_value_store),
       take_reader_(take_reader),
       store_(store),
       room_router_(room_router),
+      max_overrun_(max_overrun),
       rate_limiter_(kUploadsPerSecond, 2 * kUploadsPerSecond) {}
 
 void UploadApi::add_routes(ApiRouter& router) {
@@ -137,12 +139,12 @@ Future<Result<UploadPlan>> UploadApi::make_plan(const pb::UploadClaims& claims,
     if (room) apply_unsettled_captures(room->record, *take);
   }
   const std::optional<int64_t> reached_tick = find_reached_tick(take->description(), claims);
-  Result<UploadPlan> plan = plan_upload(*take, claims, upload, now, 0, reached_tick);
+  Result<UploadPlan> plan = plan_upload(*take, claims, upload, now, 0, reached_tick, max_overrun_);
   if (plan.has_error(ErrorCode::kNotFound)) {
     // The mixer and the coordinator that dated the take can have shared one wrong clock.
     const Result<int64_t> sealed_unix_ms = co_await store_.get_sealed_unix_ms(take_id);
     if (!sealed_unix_ms) co_return sealed_unix_ms.error();
-    plan = plan_upload(*take, claims, upload, now, *sealed_unix_ms, reached_tick);
+    plan = plan_upload(*take, claims, upload, now, *sealed_unix_ms, reached_tick, max_overrun_);
   }
   if (has_derived_description(*take) && has_description_timed_out(take_id))
     co_return Error{ErrorCode::kPermissionDenied, plan.error().message};

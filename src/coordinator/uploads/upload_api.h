@@ -14,7 +14,7 @@ namespace cuckoo::coordinator {
 class UploadApi {
  public:
   UploadApi(Scheduler& scheduler, cluster::KeyValueStore& key_value_store, TakeReader& take_reader,
-            store::StoreClient& store, RoomRouter& room_router);
+            store::StoreClient& store, RoomRouter& room_router, Duration max_overrun);
 
   void add_routes(ApiRouter& router);
 
@@ -42,6 +42,7 @@ class UploadApi {
   TakeReader& take_reader_;
   store::StoreClient& store_;
   RoomRouter& room_router_;
+  const Duration max_overrun_;
   RateLimiter rate_limiter_;
   /// By room and user.
   std::map<std::string, int> active_request_counts_;

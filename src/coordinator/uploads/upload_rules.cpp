@@ -97,7 +97,8 @@ std::pair<int64_t, int64_t> estimate_current_ticks(const pb::TakeDescription& de
 
 Result<UploadPlan> plan_upload(const api::Take& take, const pb::UploadClaims& claims,
                                const pb::UploadRequest& upload, WallTime now,
-                               int64_t sealed_unix_ms, std::optional<int64_t> reached_tick) {
+                               int64_t sealed_unix_ms, std::optional<int64_t> reached_tick,
+                               Duration max_overrun) {
   const pb::TakeDescription& description = take.description();
   if (has_derived_description(take)) {
     return Error{
@@ -124,6 +125,10 @@ Result<UploadPlan> plan_upload(const api::Take& take, const pb::UploadClaims& cl
                              protocol::kUploadPeriod / 24h)};
   }
   const int64_t end_tick = max_current_tick + kMaxWallClockLag / kFrameDuration;
+  const bool limits_overrun =
+      description.song().frame_count() == 0 && description.stop_sequence() != 0;
+  const int64_t overrun_end_tick =
+      limits_overrun ? stop_tick + max_overrun / kFrameDuration : INT64_MAX;
 
   UploadPlan plan{.addition = {.take_id = {description.room_id(), description.number()}}};
   plan.addition.participant.set_member_id(participant->member_id());
@@ -144,7 +149,8 @@ Result<UploadPlan> plan_upload(const api::Take& take, const pb::UploadClaims& cl
       // Outside this run's own windows, a stored frame can be another run's.
       if (is_stored && (participant->declarations_size() <= 1 || (tick && permit.owns_tick(*tick))))
         continue;
-      const bool is_allowed = !is_stored && tick && permit.allows_tick(*tick);
+      const bool is_allowed = !is_stored && tick && permit.allows_tick(*tick) &&
+                              permit.is_in_song(stamp) && *tick < overrun_end_tick;
       if (!is_allowed || is_stem_full_at(stop_tick + protocol::kMaxCapturedFrameIndex)) {
         protocol::append_position(*plan.response.mutable_refused_ranges(), stamp.segment,
                                   stamp.frame_index);

@@ -37,10 +37,12 @@ std::pair<int64_t, int64_t> estimate_current_ticks(const pb::TakeDescription& de
 /// Decides what `upload` adds to `take`. Fails with kPermissionDenied if it never can add anything,
 /// with kNotFound after the upload period, and with kConflict if it has a frame whose tick has not
 /// come yet, or if has_derived_description(). The upload period lasts at least from
-/// `sealed_unix_ms`. The room clock has passed `reached_tick`, whatever the wall clocks say.
+/// `sealed_unix_ms`. The room clock has passed `reached_tick`, whatever the wall clocks say. In a
+/// song without a length, frames that were captured `max_overrun` or more after the stop are
+/// refused.
 Result<UploadPlan> plan_upload(const api::Take& take, const pb::UploadClaims& claims,
                                const pb::UploadRequest& upload, WallTime now,
-                               int64_t sealed_unix_ms = 0,
-                               std::optional<int64_t> reached_tick = {});
+                               int64_t sealed_unix_ms = 0, std::optional<int64_t> reached_tick = {},
+                               Duration max_overrun = protocol::kUploadPeriod);
 
 }  // namespace cuckoo::coordinator

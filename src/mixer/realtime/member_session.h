@@ -113,9 +113,6 @@ struct MemberSession {
   uint32_t applied_sequence = 0;
   /// The highest in `live_frames`.
   Tick newest_tick = 0;
-
-  /// When the client first sent a new frame although it knew of its mute. No later tick is saved.
-  Tick ignored_mute_tick = UINT32_MAX;
   /// The last frame received of the oldest take that is_saving().
   uint32_t saving_take_number = 0;
   uint32_t saving_serial = 0;

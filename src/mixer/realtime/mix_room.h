@@ -103,10 +103,10 @@ class MixRoom {
 
   void record_client_state(Time arrival_time, MemberSession& session,
                            const protocol::UplinkPacket& packet);
-  /// Returns the tick at which `stamp` was captured, if the member's permits allow saving it.
-  [[nodiscard]] std::optional<Tick> find_allowed_tick(Tick current_tick,
-                                                      const MemberSession& session,
-                                                      Stamp stamp) const;
+  /// Returns the tick at which `frame` was captured, if the member's permits allow saving it. Marks
+  /// it as refused if a resend cannot change that.
+  std::optional<Tick> admit_frame(Tick current_tick, MemberSession& session,
+                                  const protocol::UplinkFrame& frame, uint32_t applied_sequence);
   void save_frame(Time arrival_time, MemberSession& session, const protocol::UplinkFrame& frame,
                   uint32_t applied_sequence);
   void buffer_frame(Time arrival_time, MemberSession& session, const protocol::UplinkFrame& frame,

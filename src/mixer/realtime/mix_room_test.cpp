@@ -1,4 +1,3 @@
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "mixer/realtime/mix_thread.h"
@@ -104,7 +103,7 @@ TEST_F(MixRoomTest, WaitsForASingerOnlyWhileUnmuted) {
   }
 }
 
-TEST_F(MixRoomTest, SavesADeclarationButNoFutureOrMutedPosition) {
+TEST_F(MixRoomTest, SavesADeclarationButNoFutureOrUnpermittedPosition) {
   view.sequence = 6;
   pb::TakeDescription take;
   take.set_number(5);
@@ -130,53 +129,34 @@ TEST_F(MixRoomTest, SavesADeclarationButNoFutureOrMutedPosition) {
   EXPECT_FALSE(is_queued({5, 529, 5}));
   EXPECT_TRUE(is_queued({5, 530, 5}));
   EXPECT_FALSE(is_queued({6, 530, 5})) << "no segment has this sequence";
-  view.seats[0].is_muted = true;
-  post_view();
-  EXPECT_TRUE(is_queued({5, kTick + 501, 5}));
-  packet.applied_sequence = view.sequence;
-  EXPECT_FALSE(is_queued({5, kTick + 502, 5})) << "the client knows of its mute";
   EXPECT_TRUE(is_queued(protocol::make_declaration_stamp(5)));
   EXPECT_FALSE(is_queued(protocol::make_declaration_stamp(4)));
 }
 
-TEST_F(MixRoomTest, SavesTheSecondAfterAMuteThatTheClientHasNotHeardOf) {
-  constexpr uint32_t kMuteTick = kTick - 55;
+TEST_F(MixRoomTest, RefusesFramesPastTheSkewOfAMuteAndPastTheSongsEnd) {
+  constexpr Tick kEndTick = kTick - 10;
   view.sequence = 6;
-  pb::TakeDescription take;
-  take.set_number(5);
-  pb::Segment& segment = *take.add_segments();
-  segment.set_sequence(5);
-  segment.set_take_number(5);
-  pb::Participant participant;
-  participant.add_windows()->set_end_tick(kMuteTick + protocol::kCaptureSkewTicks);
-  view.seats[0].permits.emplace_back(take, participant, 1);
-  view.seats[0].is_muted = true;
-  post_view();
-  protocol::UplinkPacket packet{.frame_count = 1};
-  for (const uint32_t tick_count : {50, 49}) {
-    packet.frames[0] = {
-        .serial = tick_count, .stamp = {5, kMuteTick + tick_count, 5}, .payload = payload};
-    room.receive_uplink(start_time, *sessions[0], packet, true);
-    EXPECT_EQ(thread.get_context().frames_to_save.get_front() != nullptr, tick_count < 50);
+  uint32_t serial = 0;
+  for (const bool is_muted : {true, false}) {
+    pb::TakeDescription take;
+    take.set_number(5);
+    take.add_segments()->set_sequence(5);
+    take.mutable_segments(0)->set_take_number(5);
+    pb::Participant participant;
+    pb::CaptureWindow& window = *participant.add_windows();
+    is_muted ? window.set_end_tick(kEndTick) : take.mutable_song()->set_frame_count(kEndTick);
+    view.seats[0].permits = {{take, participant, 1}};
+    post_view();
+    for (const Tick tick : {kEndTick - 1, kEndTick}) {
+      protocol::UplinkPacket packet{.frame_count = 1};
+      packet.frames[0] = {.serial = ++serial, .stamp = {5, tick, 5}, .payload = payload};
+      room.receive_uplink(start_time, *sessions[0], packet, true);
+      EXPECT_EQ(sessions[0]->save_window.is_pending(serial), tick < kEndTick);
+      EXPECT_EQ(sessions[0]->save_window.get_progress().refused_serial == serial, tick == kEndTick);
+    }
   }
-}
-
-TEST_F(MixRoomTest, ExpectedFailureSec7SavesNothingPastTheSkewAfterAMute) {
-  view.sequence = 6;
-  pb::TakeDescription take;
-  take.set_number(5);
-  take.add_segments()->set_sequence(5);
-  take.mutable_segments(0)->set_take_number(5);
-  pb::Participant participant;
-  participant.add_windows()->set_end_tick(kTick);
-  view.seats[0].permits.emplace_back(take, participant, 1);
-  view.seats[0].is_muted = true;
-  post_view();
-  protocol::UplinkPacket packet{.frame_count = 1};
-  packet.frames[0] = {.stamp = {5, kTick, 5}, .payload = payload};
-  room.receive_uplink(start_time, *sessions[0], packet, true);
-  EXPECT_NONFATAL_FAILURE(
-      EXPECT_EQ(thread.get_context().frames_to_save.get_front(), nullptr) << "SEC-7", "SEC-7");
+  sessions[0]->save_window.skip_to(serial + 1);
+  EXPECT_FALSE(sessions[0]->save_window.get_progress().refused_serial);
 }
 
 TEST_F(MixRoomTest, SendsNoMixOfASegmentThatAMemberHasLeft) {

@@ -99,21 +99,22 @@ void MixRoom::follow_announcements(ByteSpan announcements) {
                                                 context_.secrets, room_id_, announcements);
 }
 
-std::optional<Tick> MixRoom::find_allowed_tick(Tick current_tick, const MemberSession& session,
-                                               Stamp stamp) const {
+std::optional<Tick> MixRoom::admit_frame(Tick current_tick, MemberSession& session,
+                                         const protocol::UplinkFrame& frame,
+                                         uint32_t applied_sequence) {
+  const Stamp stamp = frame.stamp;
   const RoomView::Seat& member = view_->seats[session.seat_index];
   const auto permit = std::ranges::find(member.permits, stamp.take_number,
                                         &protocol::CapturePermit::get_take_number);
   if (permit == member.permits.end()) return std::nullopt;
   if (protocol::is_declaration(stamp)) return current_tick;
-  // A frame from the future could outlast a mute, so it waits until the client resends it.
-  int64_t end_tick = current_tick + protocol::kCaptureSkewTicks;
-  if (member.is_muted) end_tick = std::min<int64_t>(end_tick, session.ignored_mute_tick);
   const std::optional<int64_t> tick = permit->find_capture_tick(stamp);
-  if (!tick || *tick >= end_tick ||
-      !permit->allows_tick(*tick, protocol::kMuteGraceTicks - protocol::kCaptureSkewTicks))
-    return std::nullopt;
-  return static_cast<Tick>(*tick);
+  // A frame from the future could outlast a mute, so it waits until the client resends it.
+  if (!tick || *tick >= current_tick + protocol::kCaptureSkewTicks) return std::nullopt;
+  if (permit->is_in_song(stamp) && permit->allows_tick(*tick)) return static_cast<Tick>(*tick);
+  // A client that is ahead may know of an unmute.
+  if (applied_sequence <= view_->sequence) session.save_window.mark_refused(frame.serial);
+  return std::nullopt;
 }
 
 void MixRoom::save_frame(Time arrival_time, MemberSession& session,
@@ -121,13 +122,9 @@ void MixRoom::save_frame(Time arrival_time, MemberSession& session,
   const Stamp stamp = frame.stamp;
   const RoomView::Seat& member = view_->seats[session.seat_index];
   const Tick current_tick = get_tick_at(ownership_.to_room_time(arrival_time));
-  if (!member.is_muted) {
-    session.ignored_mute_tick = UINT32_MAX;
-  } else if (!frame.is_retransmission && applied_sequence == view_->sequence) {
-    session.ignored_mute_tick = std::min(session.ignored_mute_tick, current_tick);
-  }
   if (!session.save_window.can_accept(frame.serial)) return;
-  const std::optional<Tick> capture_tick = find_allowed_tick(current_tick, session, stamp);
+  const std::optional<Tick> capture_tick =
+      admit_frame(current_tick, session, frame, applied_sequence);
   if (!capture_tick) return;
   session.record_frame_to_save(arrival_time, stamp.take_number, frame.serial);
   FrameToSave* slot = context_.frames_to_save.get_free_slot();

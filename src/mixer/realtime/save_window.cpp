@@ -53,6 +53,7 @@ void SaveWindow::advance_ends() {
 
 protocol::SaveProgress SaveWindow::get_progress() const {
   protocol::SaveProgress progress{saved_end_, accepted_end_, 0, saved_run_end_, saved_run_length_};
+  if (refused_serial_ && can_accept(*refused_serial_)) progress.refused_serial = refused_serial_;
   for (uint32_t bit = 1; bit < 64 && accepted_end_ + bit <= highest_accepted_; ++bit) {
     progress.accepted_mask |= static_cast<uint64_t>(accepted_[(accepted_end_ + bit) % kSize])
                               << bit;

@@ -23,6 +23,8 @@ class SaveWindow {
   }
   void mark_accepted(uint32_t serial);
   void mark_saved(uint32_t serial);
+  /// Reported for as long as the client needs the serial.
+  void mark_refused(uint32_t serial) { refused_serial_ = serial; }
   /// Makes the client resend the frames that are accepted but not saved.
   void discard_unsaved();
 
@@ -49,6 +51,7 @@ class SaveWindow {
   uint32_t pending_count_ = 0;
   uint32_t saved_run_end_ = 0;
   uint8_t saved_run_length_ = 0;
+  std::optional<uint32_t> refused_serial_;
   /// Indexed by serial modulo kSize.
   std::bitset<kSize> accepted_;
   std::bitset<kSize> saved_;
