@@ -816,6 +816,7 @@ components:
           description: The next few takes for which the client instance owes a declaration, ascending.
         has_seat: {type: boolean, description: The instance still has its seat and can come to owe later takes.}
         last_listed_take_number: {type: integer, description: "If not 0, the list covers only the takes up to this number."}
+        missing_frame_count: {type: integer, description: How many of the request's counted_ranges the stem lacks.}
     RoomState:
       type: object
       required: [room_id, sequence, members, segments, playback, take_number, resume_frame_index,

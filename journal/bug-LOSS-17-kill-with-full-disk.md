@@ -41,3 +41,5 @@ It costs one inode per open log. Tests: `SpoolTest.AKillWithFullSharedMemoryAndN
 
 **Still open.** A take that begins when neither filesystem can create a file has no log, so its frames are not counted. Reserving files earlier only moves that moment:
 an app that starts in that state can leave nothing behind, so no full fix is possible. `SpoolTest.AKillInATakeThatBeganWithoutInodesShouldCountTheLostFrames` is the expected failure.
+
+**Outcome.** The app gets `CUCKOO_EVENT_SPOOL_ERROR` as soon as neither copy can be written, and the counters in file names are deleted. See [the rule](spool-unknown-outcome.md). Test: `SpoolTest.ATakeThatBeginsWithoutInodesTellsTheAppAtItsFirstFrame`.

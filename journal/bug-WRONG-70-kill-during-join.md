@@ -19,3 +19,7 @@ join at the first request as before.
 Storing the ticket would leave a host's rights on the disk. If an upload asks for the run's takes before the killed run's
 join commits, it finds no seat and drops the log. No fix was attempted for that (not reached).
 Its expected failure is `OutageTest.UploadBeforeTheKilledRunsJoinCommitsShouldDeclareIt`.
+
+**Outcome.** Keeping the log for a fixed time would only have made it rarer. A listing for a run that the record does not know now first commits a rejection under that run's hash, through the room's log.
+A join before it is then in the record, and one after it is refused for as long as the room remembers rejections: 10 minutes and at least 32, but at most 256 of members. It needs no change in the client.
+Tests: `OutageTest.UploadBeforeTheKilledRunsJoinCommitsDeclaresIt`, `UploadPermissionTest.AJoinThatArrivesAfterItsRunHasListedItsTakesIsRefused`.

@@ -16,3 +16,5 @@
 `SpoolTest.FramesSavedJustBeforeAKillWithoutSpaceShouldNotCountAsLost` is the expected failure.
 
 No fix is possible in the client alone: a frame in flight at the kill leaves the same files whether or not a mixer saves it. A fix needs an upload response that counts the stored frames of a range, which was not attempted.
+
+**Outcome.** The upload asks a coordinator which of the missing frames the finished take lacks. See [the rule](spool-unknown-outcome.md). Tests: `SpoolTest.FramesThatAMixerSavesAfterTheLastCheckpointDoNotCountAsLost`, `UploadPermissionTest.MissingFramesAreCountedOnceTheTakeIsFinished`.

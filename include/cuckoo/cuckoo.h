@@ -33,7 +33,7 @@ typedef enum CuckooResult {
   CUCKOO_RATE_LIMITED,
   CUCKOO_NO_CAPACITY,
   CUCKOO_UNAVAILABLE,     /* The call had no effect, and can be retried. */
-  CUCKOO_UNKNOWN_OUTCOME, /* The command may still take effect. */
+  CUCKOO_UNKNOWN_OUTCOME, /* The command may still take effect, or frames may be lost. */
   CUCKOO_DATA_LOSS,
   CUCKOO_INTERNAL
 } CuckooResult;
@@ -80,7 +80,8 @@ typedef struct CuckooUploadStatus {
 
 /* Uploads what destroyed or killed clients left in `spool_directory`, which is possible for 7 days.
  * Of `config` it reads only the coordinators and `ca_file`. Blocks for up to `timeout_ms`. Returns
- * CUCKOO_DATA_LOSS if it gave up a frame, else CUCKOO_UNAVAILABLE if a later call has to continue.
+ * CUCKOO_DATA_LOSS if it gave up a frame, else CUCKOO_UNKNOWN_OUTCOME if the spool does not show
+ * whether it had every frame, else CUCKOO_UNAVAILABLE if a later call has to continue.
  * It allows the disk at least 100 ms, and `status` counts only what it has read. `status` may be
  * NULL. */
 CuckooResult cuckoo_upload_spool(const CuckooConfig* config, const char* spool_directory,
@@ -160,7 +161,11 @@ typedef enum CuckooEventType {
   /* Follows the CUCKOO_EVENT_COMMAND with this `sequence` if that play, pause, seek, stop or close
    * had taken effect before this member heard of it. After a play or seek, `position_entered` is
    * the room's position by then, at which this member joins in; otherwise it is 0. */
-  CUCKOO_EVENT_LATE_COMMAND
+  CUCKOO_EVENT_LATE_COMMAND,
+  /* The spool cannot write the current take, so a kill would lose its unsaved frames. It comes at
+   * most once per take, at its start or when writes begin to fail, and sets the error message. The
+   * session goes on. */
+  CUCKOO_EVENT_SPOOL_ERROR
 } CuckooEventType;
 
 typedef struct CuckooEvent {

@@ -52,6 +52,7 @@ class Client final : private session::SessionObserver {
   void on_frame_saved(Stamp stamp) override { observer_.on_frame_saved(stamp); }
   void on_frame_abandoned(Stamp stamp) override { observer_.on_frame_abandoned(stamp); }
   void on_take_declared(uint32_t take_number) override { observer_.on_take_declared(take_number); }
+  void on_spool_error(const Error& error) override { observer_.on_spool_error(error); }
   void on_ended(const Status& status) override;
 
   /// Returns false if a frame of `tick` has arrived before.

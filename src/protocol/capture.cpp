@@ -39,6 +39,20 @@ class RangeOrderChecker {
   Stamp end_;
 };
 
+Status check_ranges(const FrameRanges& ranges) {
+  if (ranges.size() > kMaxDeclaredRanges) {
+    return make_capture_error(
+        fmt::format("a list has {} ranges; the limit is {}", ranges.size(), kMaxDeclaredRanges));
+  }
+  RangeOrderChecker checker;
+  for (const pb::FrameRange& range : ranges) {
+    Status status =
+        checker.check_range(range.segment(), range.first_frame_index(), range.frame_count());
+    if (!status) return status;
+  }
+  return {};
+}
+
 Status check_declaration(const pb::CaptureDeclaration& declaration) {
   if (declaration.instance_id() == 0 || declaration.version() == 0)
     return make_capture_error("the declaration's instance_id and version must not be 0");
@@ -46,17 +60,7 @@ Status check_declaration(const pb::CaptureDeclaration& declaration) {
     return make_capture_error(fmt::format("the declaration's version is {}; the limit is {}",
                                           declaration.version(), kMaxDeclarationVersion));
   }
-  if (declaration.ranges_size() > kMaxDeclaredRanges) {
-    return make_capture_error(fmt::format("the declaration has {} ranges; the limit is {}",
-                                          declaration.ranges_size(), kMaxDeclaredRanges));
-  }
-  RangeOrderChecker checker;
-  for (const pb::FrameRange& range : declaration.ranges()) {
-    Status status =
-        checker.check_range(range.segment(), range.first_frame_index(), range.frame_count());
-    if (!status) return status;
-  }
-  return {};
+  return check_ranges(declaration.ranges());
 }
 
 Status check_upload(const pb::UploadRequest& upload) {
@@ -78,6 +82,9 @@ Status check_upload(const pb::UploadRequest& upload) {
     return make_capture_error(
         fmt::format("the upload has {} frames; the limit is {}", frame_count, kMaxUploadFrames));
   }
+  if (!upload.counted_ranges().empty() && (frame_count > 0 || upload.has_declaration()))
+    return make_capture_error("a request with counted_ranges must have no runs and no declaration");
+  if (Status status = check_ranges(upload.counted_ranges()); !status) return status;
   return upload.has_declaration() ? check_declaration(upload.declaration()) : Status();
 }
 

@@ -6,6 +6,7 @@ import pytest
 
 from support.api import FRAME_RATE, count_frames
 from support.app import SHARED_MEMORY, fill_filesystem
+from support.polling import wait_until
 from support.sandbox import make_strace_command
 
 
@@ -16,13 +17,19 @@ def check_upload_completes_take(device, room, frame_count):
     assert count_frames(room.wait_for_take(is_complete=True)) == frame_count
 
 
-def check_upload_reports_loss(device, room, frame_count):
+def check_upload_saves_every_frame_without_an_end(device, room, frame_count):
+    assert device.upload_spool()["result"] == "UNKNOWN_OUTCOME"
+    wait_until(lambda: count_frames(room.wait_for_take()) == frame_count, "every frame")
+    assert not room.wait_for_take()["is_complete"]
+
+
+def check_upload_reports_unknown_end(device, room, frame_count):
     outcome = device.upload_spool()
-    assert outcome["result"] == "DATA_LOSS"
+    assert outcome["result"] == "UNKNOWN_OUTCOME"
+    assert outcome["abandoned_frame_count"] == 0
     take = room.wait_for_take()
     assert count_frames(take) < frame_count
     assert not take["is_complete"]
-    return outcome
 
 
 def sing_offline_until_killed(device, room, app):
@@ -48,7 +55,10 @@ def test_kill_with_one_full_filesystem_loses_nothing(device, room, full_filesyst
         if full_filesystem == "disk":
             faults.enter_context(fill_filesystem(device.disk))
         frame_count = sing_offline_until_killed(device, room, app)
-    check_upload_completes_take(device, room, frame_count)
+    if full_filesystem == "disk":
+        check_upload_completes_take(device, room, frame_count)
+    else:
+        check_upload_saves_every_frame_without_an_end(device, room, frame_count)
 
 
 def test_kill_with_a_hung_disk_loses_nothing(device, room):
@@ -59,23 +69,23 @@ def test_kill_with_a_hung_disk_loses_nothing(device, room):
     check_upload_completes_take(device, room, frame_count)
 
 
-def test_kill_and_orderly_reboot_lose_nothing(device, room):
+def test_kill_and_orderly_reboot_lose_nothing_and_leave_the_end_unknown(device, room):
     frame_count = device.fill_spool(room, is_killed=True)
     device.reboot()
-    check_upload_completes_take(device, room, frame_count)
+    check_upload_saves_every_frame_without_an_end(device, room, frame_count)
 
 
-def test_kill_with_a_hung_disk_and_a_reboot_reports_the_loss(device, room):
+def test_kill_with_a_hung_disk_and_a_reboot_reports_an_unknown_end(device, room):
     app = device.start_singing(room)
     device.set_disk_fault("hung_writes")
     frame_count = sing_offline_until_killed(device, room, app)
     device.reboot()
     device.set_disk_fault("hung_writes", False)
-    check_upload_reports_loss(device, room, frame_count)
+    check_upload_reports_unknown_end(device, room, frame_count)
 
 
 @pytest.mark.parametrize("disk_fault", ["no_space", "no_inodes", "hung"])
-def test_kill_without_any_usable_filesystem_counts_the_lost_frames(device, room, disk_fault):
+def test_kill_without_any_usable_filesystem_reports_an_unknown_end(device, room, disk_fault):
     app = device.start_singing(room)
     with contextlib.ExitStack() as faults:
         faults.enter_context(fill_filesystem(SHARED_MEMORY, disk_fault == "no_inodes"))
@@ -85,8 +95,7 @@ def test_kill_without_any_usable_filesystem_counts_the_lost_frames(device, room,
         else:
             faults.enter_context(fill_filesystem(device.disk, disk_fault == "no_inodes"))
         frame_count = sing_offline_until_killed(device, room, app)
-    outcome = check_upload_reports_loss(device, room, frame_count)
-    assert outcome["abandoned_frame_count"] >= FRAME_RATE
+    check_upload_reports_unknown_end(device, room, frame_count)
 
 
 def test_spool_on_a_full_disk_is_uploaded(device, room):
@@ -105,7 +114,7 @@ def test_files_that_cannot_be_removed_cause_no_false_loss(device, room):
     app.send_request("destroy")
     room.wait_for_take(is_complete=True)
     assert device.list_spool_files()
-    assert "DATA_LOSS" not in [device.upload_spool()["result"] for _ in range(2)]
+    assert {device.upload_spool()["result"] for _ in range(2)} <= {"OK", "UNAVAILABLE"}
     device.set_disk_fault("failed_syncs", False)
     device.set_disk_fault("failed_removals", False)
     assert device.upload_spool()["result"] == "OK"
@@ -116,7 +125,10 @@ def test_damage_to_the_end_of_the_log_is_reported(device, room):
     path = list_frame_files(device)[-1]
     content = path.read_bytes()
     path.write_bytes(content[:len(content) // 2].ljust(len(content), b"\0"))
-    check_upload_reports_loss(device, room, frame_count)
+    assert device.upload_spool()["result"] in ("DATA_LOSS", "UNKNOWN_OUTCOME")
+    take = room.wait_for_take()
+    assert count_frames(take) < frame_count
+    assert not take["is_complete"]
 
 
 @pytest.mark.parametrize("failed_call", ["openat", "getdents64"])

@@ -696,8 +696,7 @@ TEST_F(OutageTest, RunThatIsKilledAtAnyTimeOfItsJoinIsDeclared) {
   EXPECT_TRUE(take.is_complete());
 }
 
-// Expected failure: the upload finds no seat of the killed run, and drops its log.
-TEST_F(OutageTest, UploadBeforeTheKilledRunsJoinCommitsShouldDeclareIt) {
+TEST_F(OutageTest, UploadBeforeTheKilledRunsJoinCommitsDeclaresIt) {
   sing_for(2s);
   const auto kill_during_join = [&](const std::string& user_id) {
     simulation.etcd.set_commit_delay(800ms);
@@ -725,8 +724,7 @@ TEST_F(OutageTest, UploadBeforeTheKilledRunsJoinCommitsShouldDeclareIt) {
   upload_spool();
   const api::Take take = read_finished_take();
   EXPECT_TRUE(get_participant(take, "di").is_complete());
-  const bool is_complete = get_participant(take, "cy").is_complete();
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_complete) << "WRONG-70", "WRONG-70");
+  EXPECT_TRUE(get_participant(take, "cy").is_complete());
 }
 
 TEST_F(OutageTest, LeaveWithAnExpiredTicketFreesTheSeat) {

@@ -591,6 +591,40 @@ TEST_F(UploadPermissionTest, UploadTokenFreesOnlyTheSeatOfItsOwnRun) {
   }
 }
 
+TEST_F(UploadPermissionTest, AJoinThatArrivesAfterItsRunHasListedItsTakesIsRefused) {
+  UploadingMember bo{world.get_random()(), create_ticket("bo")};
+  pb::JoinRequest join;
+  join.set_instance_id(bo.instance_id);
+  join.set_protocol_version(protocol::kProtocolVersion);
+  const auto request_grant = [&](bool requests_token_first) {
+    join.set_requests_token_first(requests_token_first);
+    return world.wait_for(post_request<pb::JoinGrant>(
+        bo.ticket, api_client::make_post_request("/v1/member/join", join)));
+  };
+  bo.upload_token = request_grant(true)->upload_token();
+  EXPECT_FALSE(list_undeclared_takes(bo, 1).has_seat());
+  EXPECT_TRUE(request_grant(false).has_error(ErrorCode::kPermissionDenied));
+  EXPECT_EQ(finish_take_after(1s).description().participants_size(), 1);
+}
+
+TEST_F(UploadPermissionTest, MissingFramesAreCountedOnceTheTakeIsFinished) {
+  world.run_for(5s);
+  for (const uint32_t first_index : {10, 40, 100})
+    ASSERT_EQ(send_upload(ana, make_upload(first_index, first_index + 20)), "");
+  pb::UploadRequest request;
+  request.set_take_number(take_id.number);
+  for (uint32_t index = 0; index < 110; ++index) {
+    if (index < 45 || index >= 55)
+      protocol::append_position(*request.mutable_counted_ranges(), segment.sequence(), index);
+  }
+  protocol::append_position(*request.mutable_counted_ranges(), segment.sequence() + 1, 15);
+  EXPECT_THAT(send_upload(ana, request), HasSubstr("409"));
+  finish_take_after(1s);
+  const auto response = world.wait_for(
+      post_request<pb::UploadResponse>(ana.upload_token, make_upload_request(request)));
+  EXPECT_EQ(response->missing_frame_count(), 10 + 10 + 40 + 1);
+}
+
 TEST_F(UploadPermissionTest, FramesPastTheSongsLengthAreRefused) {
   finish_take_after(1s);
   set_song_length(100);

@@ -66,6 +66,11 @@ Status EventQueue::get_device_status() {
   return device_status_;
 }
 
+Status EventQueue::get_spool_status() {
+  const std::lock_guard lock(mutex_);
+  return spool_status_;
+}
+
 CuckooStatus EventQueue::make_status(const session::Session& session,
                                      const spool::SpoolStatus& spool_status,
                                      const session::AudioReport& audio_report, Time now) const {
@@ -135,6 +140,14 @@ void EventQueue::on_device_error(const Error& error) {
     device_status_ = error;
   }
   push_event({.type = CUCKOO_EVENT_DEVICE_ERROR, .result = get_result_code(error)});
+}
+
+void EventQueue::on_spool_error(const Error& error) {
+  {
+    const std::lock_guard lock(mutex_);
+    spool_status_ = error;
+  }
+  push_event({.type = CUCKOO_EVENT_SPOOL_ERROR, .result = get_result_code(error)});
 }
 
 void EventQueue::on_ended(const Status& status) {

@@ -22,6 +22,8 @@ class EventQueue final : public client::ClientObserver {
   std::optional<Status> wait_for_end(Duration timeout);
   /// Any thread.
   Status get_device_status();
+  /// Any thread. Returns the error of the last CUCKOO_EVENT_SPOOL_ERROR.
+  Status get_spool_status();
 
   /// Network thread.
   [[nodiscard]] CuckooStatus make_status(const session::Session& session,
@@ -35,6 +37,7 @@ class EventQueue final : public client::ClientObserver {
   void on_clock_sample(const session::ClockSample& sample) override { clock_sample_ = sample; }
   void on_frame_abandoned(Stamp /*stamp*/) override { has_abandoned_frame_ = true; }
   void on_device_error(const Error& error) override;
+  void on_spool_error(const Error& error) override;
   void on_ended(const Status& status) override;
 
   void push_event(const CuckooEvent& event);
@@ -49,6 +52,7 @@ class EventQueue final : public client::ClientObserver {
   std::deque<CuckooEvent> events_;
   std::optional<Status> end_status_;
   Status device_status_;
+  Status spool_status_;
 };
 
 }  // namespace cuckoo::capi

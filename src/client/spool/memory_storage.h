@@ -20,10 +20,6 @@ class MemoryStorage : public SpoolStorage {
     files[name] += bytes;
     return make_ready_future(Status());
   }
-  void rename_volatile_file(const std::string& old_name, const std::string& new_name) override {
-    files.erase(old_name);
-    files[new_name];
-  }
   void remove_file(const std::string& name) override { files.erase(name); }
 
   std::map<std::string, std::string> files;

@@ -149,16 +149,14 @@ class UploadingSpool final : public Spool, public std::enable_shared_from_this<U
       // has removed all but the exit record.
       const bool has_files =
           !recovered.disk_copy.files.empty() || !recovered.volatile_copy.files.empty();
-      const uint64_t count =
-          recovered.backlog ? recovered.backlog->frame_count : recovered.payloads.size();
       if (!recovered.payloads.empty() || (has_files && !recovered.is_end_known()))
-        totals_.record_loss(count, "a spool log has no intact checkpoint");
+        totals_.record_possible_loss("a spool log has no intact checkpoint");
       log->remove_files();
       return nullptr;
     }
     auto take = add_take(*recovered.checkpoint, std::move(log));
     take->recover_frames(std::move(recovered.payloads), recovered.is_end_known(),
-                         recovered.exit_slot, recovered.backlog);
+                         recovered.exit_slot);
     return take;
   }
 
@@ -230,7 +228,7 @@ class UploadingSpool final : public Spool, public std::enable_shared_from_this<U
       });
       if (!has_log && run.get_checkpoint().is_end_unknown()) {
         // The run may have sung in the take and failed to create its log.
-        totals_.record_unknown_loss(take_id);
+        totals_.record_unknown_end(take_id);
       } else if (!has_log) {
         run.add_missed_take(start_frameless_log(
             make_checkpoint(take_id, instance_id, run.get_checkpoint().upload_token()),

@@ -5,7 +5,6 @@
 #include <boost/crc.hpp>
 #include <charconv>
 #include <cstring>
-#include <sstream>
 
 #include "protocol/capture.h"
 #include "protocol/wire.h"
@@ -20,7 +19,7 @@ constexpr size_t kRecordHeaderBytes = kRecordMarker.size() + 9;
 /// Holds a declaration of kMaxDeclaredRanges. It also bounds the work per damaged record.
 constexpr size_t kMaxBodyBytes = 96 << 10;
 constexpr size_t kLogIdDigits = 16;
-constexpr std::string_view kBacklogInfix = "-backlog-";
+constexpr size_t kExitRecordBytes = kExitRecordSlots * sizeof(uint32_t);
 
 uint32_t compute_record_checksum(uint64_t log_id, uint8_t type, ByteSpan body) {
   const auto size = static_cast<uint32_t>(body.size());
@@ -100,29 +99,6 @@ std::optional<FileKey> parse_file_name(std::string_view name) {
   return key;
 }
 
-std::optional<uint64_t> parse_exit_record_name(std::string_view name) {
-  uint64_t log_id = 0;
-  std::from_chars(name.data(), name.data() + name.size(), log_id, 16);
-  return format_exit_record_name(log_id) == name ? std::optional(log_id) : std::nullopt;
-}
-
-void parse_backlog_name(const std::string& name, std::map<uint64_t, RecoveredLog>& logs) {
-  if (name.find(kBacklogInfix) != kLogIdDigits) return;
-  uint64_t log_id = 0;
-  Backlog backlog;
-  std::istringstream stream(name);
-  stream.imbue(std::locale::classic());
-  stream >> std::hex >> log_id;
-  stream.ignore(kBacklogInfix.size()) >> backlog.sequence;
-  stream.ignore() >> backlog.first_stamp.segment;
-  stream.ignore() >> backlog.first_stamp.frame_index;
-  stream.ignore() >> backlog.frame_count;
-  if (format_backlog_name(log_id, backlog, name.ends_with(kVolatileSuffix)) != name) return;
-  RecoveredLog& log = logs[log_id];
-  log.backlog_names.push_back(name);
-  if (backlog.sequence > log.backlog.value_or(Backlog()).sequence) log.backlog = backlog;
-}
-
 /// Returns nothing unless exactly one slot is marked.
 std::optional<uint32_t> find_marked_slot(std::string_view content) {
   if (content.size() != kExitRecordBytes) return std::nullopt;
@@ -132,15 +108,19 @@ std::optional<uint32_t> find_marked_slot(std::string_view content) {
   return std::ranges::find(slots, kMarkedExitSlot) - slots.begin();
 }
 
-}  // namespace
-
-std::string format_backlog_name(uint64_t log_id, const Backlog& backlog, bool is_volatile) {
-  return fmt::format("{:016x}{}{:x}-{:x}-{:x}-{:x}{}", log_id, kBacklogInfix, backlog.sequence,
-                     backlog.first_stamp.segment, backlog.first_stamp.frame_index,
-                     backlog.frame_count, is_volatile ? kVolatileSuffix : "");
+void parse_obsolete_file(const SpoolFile& file, std::map<uint64_t, RecoveredLog>& logs) {
+  uint64_t log_id = 0;
+  std::from_chars(file.name.data(), file.name.data() + file.name.size(), log_id, 16);
+  const bool is_exit_record = file.name == fmt::format("{:016x}-exit", log_id);
+  if (!is_exit_record && !file.name.starts_with(fmt::format("{:016x}-backlog-", log_id))) return;
+  RecoveredLog& log = logs[log_id];
+  log.obsolete_names.push_back(file.name);
+  if (!is_exit_record) return;
+  log.exit_slot = find_marked_slot(file.content);
+  if (!file.read_status) log.read_status = file.read_status;
 }
 
-std::string format_exit_record_name(uint64_t log_id) { return fmt::format("{:016x}-exit", log_id); }
+}  // namespace
 
 std::string format_file_name(uint64_t log_id, uint32_t file_index, bool is_volatile) {
   return fmt::format("{:016x}-{:08x}{}", log_id, file_index, is_volatile ? kVolatileSuffix : "");
@@ -172,13 +152,7 @@ std::map<uint64_t, RecoveredLog> parse_logs(const std::vector<SpoolFile>& files,
   std::map<uint64_t, RecoveredLog> logs;
   for (const SpoolFile& file : files) {
     if (const auto key = parse_file_name(file.name)) sorted_files[*key] = &file;
-    parse_backlog_name(file.name, logs);
-    if (const auto log_id = parse_exit_record_name(file.name)) {
-      RecoveredLog& log = logs[*log_id];
-      log.has_exit_record = true;
-      log.exit_slot = find_marked_slot(file.content);
-      if (!file.read_status) log.read_status = file.read_status;
-    }
+    parse_obsolete_file(file, logs);
   }
   for (const auto& [key, file] : sorted_files) {
     if (is_cancelled()) return {};

@@ -22,20 +22,16 @@
 //
 // A log has two copies. The volatile one has the newest checkpoints, and every frame that the disk
 // has not synced. A disk that stops accepting writes holds the same records as after a kill, so
-// they do not show where an unfinished capture ended. The marker and the exit record do.
+// they do not show where an unfinished capture ended. The marker does.
 //
 // The empty file with index ffffffff is the marker. It exists only while its copy has every record.
-// Only the volatile copy gets one. A marker on disk is from a release that had no volatile copy.
-// A symbolic link of that name, which a later release wrote, is no marker and is deleted.
+// Only the volatile copy gets one.
 //
-// The exit record, "<log id>-exit", is on the disk and has 256 u32 slots. When the run ends, the
-// slot of the log's position, modulo 256, becomes kMarkedExitSlot. None does while that position
-// is 256 or more ahead of the synced one.
-//
-// A backlog record stands for a checkpoint that could not be written. It is an empty file, which
-// needs no data block, named "<log id>-backlog-<sequence>-<segment>-<frame index>-<frame count>".
-// The volatile copy always has one, which only reserves an inode while its sequence is 0. The disk
-// gets one while neither copy accepts a checkpoint.
+// Earlier releases also wrote the following, which are deleted with their log.
+// - A marker on the disk. A symbolic link of that name is no marker.
+// - The exit record, "<log id>-exit", which has 256 u32 slots. When the run ended, the slot of the
+//   log's position, modulo 256, became kMarkedExitSlot if the disk was less than 256 behind.
+// - Empty files whose names start with "<log id>-backlog-".
 
 namespace cuckoo::spool {
 
@@ -43,8 +39,6 @@ namespace cuckoo::spool {
 inline constexpr size_t kMaxFileBytes = 256 << 20;
 inline constexpr uint32_t kMarkerFileIndex = UINT32_MAX;
 inline constexpr uint32_t kExitRecordSlots = 256;
-inline constexpr size_t kExitRecordBytes = kExitRecordSlots * sizeof(uint32_t);
-/// Linux's FUTEX_OWNER_DIED.
 inline constexpr uint32_t kMarkedExitSlot = 1 << 30;
 
 /// Rises with each frame of a take, and with each take that a log of unknown takes excludes.
@@ -52,17 +46,6 @@ inline uint64_t get_log_position(const pb::SpoolCheckpoint& checkpoint) {
   return checkpoint.take_number() + checkpoint.captured_frame_count();
 }
 
-/// The frames that were pending at a checkpoint which could not be written.
-struct Backlog {
-  uint64_t sequence = 0;
-  /// Without a take number.
-  Stamp first_stamp;
-  /// Without the settled frames that neither copy has.
-  uint64_t frame_count = 0;
-};
-
-std::string format_backlog_name(uint64_t log_id, const Backlog& backlog, bool is_volatile);
-std::string format_exit_record_name(uint64_t log_id);
 std::string format_file_name(uint64_t log_id, uint32_t file_index, bool is_volatile = false);
 bool is_marker_name(std::string_view name);
 
@@ -94,12 +77,10 @@ struct RecoveredLog {
 
   RecoveredCopy disk_copy;
   RecoveredCopy volatile_copy;
-  bool has_exit_record = false;
   /// The marked slot of the exit record.
   std::optional<uint32_t> exit_slot;
-  /// The newest one, and the file names of all.
-  std::optional<Backlog> backlog;
-  std::vector<std::string> backlog_names;
+  /// Of the exit record and the backlog files.
+  std::vector<std::string> obsolete_names;
   /// The first frame that only the volatile copy has.
   std::optional<Stamp> first_volatile_stamp;
   /// An error if a file could not be read.

@@ -51,25 +51,8 @@ class FillingStorage final : public MemoryStorage {
     }
     return recovered;
   }
-  void rename_volatile_file(const std::string& old_name, const std::string& new_name) override {
-    if (has_free_inodes || files.contains(old_name))
-      MemoryStorage::rename_volatile_file(old_name, new_name);
-  }
-  void set_exit_slot(const std::string& name, std::optional<uint32_t> slot_index) override {
-    exit_slots[name] = slot_index;
-  }
   size_t get_foreign_byte_count() override { return foreign_byte_count; }
-  /// The app is killed, the kernel writes its exit records, and the device reboots.
-  void reboot_in_order() {
-    for (const auto& [name, slot_index] : std::exchange(exit_slots, {})) {
-      std::array<uint32_t, kExitRecordSlots> slots{};
-      if (slot_index) slots.at(*slot_index) = kMarkedExitSlot;
-      files[name] = as_string_view(get_object_bytes(slots));
-    }
-    remove_volatile_files();
-  }
   void remove_file(const std::string& name) override {
-    exit_slots.erase(name);
     // As in a spool directory, the removal of a volatile marker does not wait for the disk.
     if (disk_fault != DiskFault::kHung || (is_volatile(name) && is_marker_name(name)))
       MemoryStorage::remove_file(name);
@@ -90,7 +73,11 @@ class FillingStorage final : public MemoryStorage {
   /// If set, gives the result of each append to the disk.
   std::function<Future<Status>()> wait_for_disk;
   std::string unreadable_name;
-  std::map<std::string, std::optional<uint32_t>> exit_slots;
+};
+
+struct SpoolErrorRecorder final : FrameObserver {
+  void on_spool_error(const Error& error) override { messages.push_back(error.message); }
+  std::vector<std::string> messages;
 };
 
 class SpoolTest : public testing::Test, private UploadChannel {
@@ -171,6 +158,13 @@ class SpoolTest : public testing::Test, private UploadChannel {
           stem[frame_index] = run.payloads(offset);
         }
       }
+    }
+    for (const pb::FrameRange& range : request.counted_ranges()) {
+      const auto stored_count =
+          std::distance(stem.lower_bound(range.first_frame_index()),
+                        stem.lower_bound(range.first_frame_index() + range.frame_count()));
+      response.set_missing_frame_count(response.missing_frame_count() + range.frame_count() -
+                                       stored_count);
     }
     if (request.declaration().version() > declaration.version())
       declaration = request.declaration();
@@ -355,137 +349,66 @@ TEST_F(SpoolTest, CountsTheFramesBeyondItsLimitAfterAKill) {
   EXPECT_FALSE(is_stem_complete());
 }
 
-TEST_F(SpoolTest, AKillWithFullDiskAndSharedMemoryCountsTheLostFrames) {
-  for (const uint32_t online_frame_count : {0, 500}) {
-    frame_count = 0;
-    stem.clear();
-    begin_take();
-    capture_frames(100, online_frame_count == 0 ? 0 : 10);
-    storage.is_full = true;
-    capture_frames(online_frame_count, 10);
-    capture_frames(200);
-    spool->write_checkpoints();
-    // Neither a launch that cannot write nor one that cannot upload changes the count.
-    fail_uploads(ErrorCode::kUnavailable);
-    for (const bool is_full : {true, false}) {
-      storage.is_full = is_full;
-      launch_app();
-      world.run_for(5s);
-    }
-    fail_uploads(std::nullopt);
-    launch_app();
-    EXPECT_EQ(wait_for_uploads().totals.abandoned_count, online_frame_count == 0 ? 200 : 210);
-    EXPECT_EQ(stem.size() + spool->get_status().totals.abandoned_count, frame_count);
-    EXPECT_FALSE(is_stem_complete());
-  }
-}
-
 TEST_F(SpoolTest, FramesSavedAfterAnUnsavedOneDoNotCountAsLost) {
   options.max_bytes = 1 << 20;
-  for (const bool is_at_limit : {false, true}) {
-    SCOPED_TRACE(is_at_limit);
-    frame_count = 0;
-    stem.clear();
-    begin_take();
-    capture_frames(107);
-    storage.is_full = !is_at_limit;
-    storage.foreign_byte_count = is_at_limit ? options.max_bytes : 0;
-    capture_frames(500, 10);
-    capture_frames(200);
-    spool->write_checkpoints();
-    storage.is_full = false;
-    storage.foreign_byte_count = 0;
-    fail_uploads(ErrorCode::kUnavailable);
-    launch_app();
-    world.run_for(5s);
-    fail_uploads(std::nullopt);
-    launch_app();
-    EXPECT_EQ(wait_for_uploads().totals.abandoned_count, 210);
-    EXPECT_EQ(stem.size(), frame_count - 210);
-    EXPECT_FALSE(is_stem_complete());
-  }
+  begin_take();
+  capture_frames(107);
+  storage.foreign_byte_count = options.max_bytes;
+  capture_frames(500, 10);
+  capture_frames(200);
+  spool->write_checkpoints();
+  storage.foreign_byte_count = 0;
+  fail_uploads(ErrorCode::kUnavailable);
+  launch_app();
+  world.run_for(5s);
+  fail_uploads(std::nullopt);
+  launch_app();
+  EXPECT_EQ(wait_for_uploads().totals.abandoned_count, 210);
+  EXPECT_EQ(stem.size(), frame_count - 210);
+  EXPECT_FALSE(is_stem_complete());
 }
 
-// Expected failure: only the servers know of a frame that is saved after the last checkpoint.
-TEST_F(SpoolTest, FramesSavedJustBeforeAKillWithoutSpaceShouldNotCountAsLost) {
+TEST_F(SpoolTest, FramesThatAMixerSavesAfterTheLastCheckpointDoNotCountAsLost) {
+  storage.foreign_byte_count = options.max_bytes;
   begin_take();
-  storage.is_full = true;
   capture_frames(100, 10);
   spool->write_checkpoints();
-  for (uint32_t frame_index = 90; frame_index < 100; ++frame_index)
-    take->mark_saved({kSegment, frame_index, kTakeId.number});
-  storage.is_full = false;
+  for (uint32_t frame_index = 90; frame_index < 97; ++frame_index)
+    stem[frame_index] = make_payload(frame_index);
   launch_app();
-  const uint64_t abandoned_count = wait_for_uploads().totals.abandoned_count;
-  EXPECT_LE(abandoned_count, 10);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(abandoned_count, 0) << "WRONG-91", "WRONG-91");
+  EXPECT_EQ(wait_for_uploads().totals.abandoned_count, 3);
 }
 
-TEST_F(SpoolTest, AKillWithFullSharedMemoryAndNoInodesOrAHungDiskCountsTheLostFrames) {
+TEST_F(SpoolTest, WithoutAWritableCopyTheAppIsToldAndAKillLeavesTheEndUnknown) {
   for (const bool is_disk_hung : {false, true}) {
     SCOPED_TRACE(is_disk_hung);
     frame_count = 0;
     stem.clear();
+    SpoolErrorRecorder recorder;
     begin_take();
+    take->set_observer(&recorder);
     capture_frames(100);
+    EXPECT_THAT(recorder.messages, testing::IsEmpty());
     storage.is_full = true;
-    storage.has_free_inodes = is_disk_hung;
     if (is_disk_hung) storage.disk_fault = FillingStorage::DiskFault::kHung;
     capture_frames(200);
-    spool->write_checkpoints();
+    EXPECT_THAT(recorder.messages, testing::SizeIs(1));
     storage.is_full = false;
-    storage.has_free_inodes = true;
     storage.disk_fault = {};
     launch_app();
-    const FrameTotals totals = wait_for_uploads().totals;
-    EXPECT_TRUE(totals.loss.has_error(ErrorCode::kDataLoss));
+    EXPECT_TRUE(wait_for_uploads().totals.loss.has_error(ErrorCode::kUnknownOutcome));
     EXPECT_EQ(stem.size(), 100);
-    EXPECT_EQ(totals.abandoned_count, 200);
+    EXPECT_FALSE(is_stem_complete());
   }
 }
 
-// Expected failure: the log has no file that could record the number of pending frames.
-TEST_F(SpoolTest, AKillInATakeThatBeganWithoutInodesShouldCountTheLostFrames) {
+TEST_F(SpoolTest, ATakeThatBeginsWithoutInodesTellsTheAppAtItsFirstFrame) {
   storage.has_free_inodes = false;
+  SpoolErrorRecorder recorder;
   begin_take();
-  capture_frames(200);
-  spool->write_checkpoints();
-  storage.has_free_inodes = true;
-  launch_app();
-  const uint64_t abandoned_count = wait_for_uploads().totals.abandoned_count;
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(abandoned_count, 200) << "LOSS-17", "LOSS-17");
-}
-
-TEST_F(SpoolTest, ABacklogRecordAheadOfTheDisksCheckpointReportsNoFalseLoss) {
-  storage.is_full = true;
-  storage.wait_for_disk = [] { return make_ready_future(Status()); };
-  begin_take();
-  capture_frames(110, 5);
-  const auto files = storage.files;
-  spool->write_checkpoints();
-  const auto later_files = std::exchange(storage.files, files);
-  storage.reboot_in_order();
-  for (const auto& file : later_files) {
-    if (is_volatile(file.first)) storage.files[file.first] = "";
-  }
-  const RecoveredLog log = parse_logs(storage.take_recovered_files()).begin()->second;
-  ASSERT_GT(log.backlog.value_or(Backlog()).sequence, log.checkpoint->sequence());
-  storage.is_full = false;
-  launch_app();
-  EXPECT_TRUE(wait_for_uploads().totals.loss);
-  EXPECT_EQ(stem.size(), 110);
-  EXPECT_TRUE(is_stem_complete());
-}
-
-TEST_F(SpoolTest, CountsTheLostFramesOfALogThatNeverHadSpace) {
-  storage.is_full = true;
-  begin_take();
-  capture_frames(200);
-  spool->write_checkpoints();
-  for (auto& [name, content] : storage.files) content.clear();
-  storage.is_full = false;
-  launch_app();
-  EXPECT_EQ(wait_for_uploads().totals.abandoned_count, 200);
+  take->set_observer(&recorder);
+  capture_frames(1);
+  EXPECT_THAT(recorder.messages, testing::ElementsAre(testing::HasSubstr("no free inode")));
 }
 
 TEST_F(SpoolTest, CatchesUpAfterFailedWrites) {
@@ -513,7 +436,7 @@ TEST_F(SpoolTest, AKillAfterFailedWritesIsAnErrorAndDeclaresNothing) {
   world.run_for(5s);
   fail_uploads(std::nullopt);
   launch_app();
-  EXPECT_TRUE(wait_for_uploads().totals.loss.has_error(ErrorCode::kDataLoss));
+  EXPECT_TRUE(wait_for_uploads().totals.loss.has_error(ErrorCode::kUnknownOutcome));
   EXPECT_EQ(stem.size(), 100);
   EXPECT_FALSE(is_stem_complete());
 }
@@ -569,58 +492,30 @@ TEST_F(SpoolTest, APowerLossDuringATakeIsAnErrorAndDeclaresNothing) {
   storage.files = synced_files;
   storage.remove_volatile_files();
   launch_app();
-  EXPECT_TRUE(wait_for_uploads().totals.loss.has_error(ErrorCode::kDataLoss));
+  EXPECT_TRUE(wait_for_uploads().totals.loss.has_error(ErrorCode::kUnknownOutcome));
   EXPECT_EQ(stem.size(), 100);
   EXPECT_FALSE(is_stem_complete());
 }
 
-TEST_F(SpoolTest, AKillAndAnOrderlyRebootLoseNothing) {
-  for (const uint32_t offline_frame_count : {0, 7, 2000}) {
+TEST_F(SpoolTest, AnExitRecordOfAnEarlierReleaseProvesTheEndOnlyIfItsSlotMatches) {
+  for (const uint32_t slot_offset : {0, 1}) {
     frame_count = 0;
-    stem.clear();
     declaration.Clear();
     begin_take();
-    capture_frames(1500, 10);
-    capture_frames(offline_frame_count);
-    storage.reboot_in_order();
+    capture_frames(107);
+    storage.remove_volatile_files();
+    std::array<uint32_t, kExitRecordSlots> slots{};
+    slots.at(kTakeId.number + frame_count + slot_offset) = kMarkedExitSlot;
+    storage.files["0000000000000066-exit"] = as_string_view(get_object_bytes(slots));
+    storage.files["0000000000000066-backlog-0-0-0-0.volatile"] = "";
     launch_app();
-    EXPECT_TRUE(wait_for_uploads().totals.loss);
-    EXPECT_EQ(stem.size(), frame_count);
-    EXPECT_TRUE(is_stem_complete());
-  }
-}
-
-TEST_F(SpoolTest, DeclaresUnknownTakesAfterAKillAndAnOrderlyReboot) {
-  launch_app();
-  spool->open_unknown_takes({kTakeId.room_id, 1}, 99, "token");
-  storage.reboot_in_order();
-  launch_app();
-  EXPECT_TRUE(wait_for_uploads().totals.loss);
-  EXPECT_TRUE(is_stem_complete());
-}
-
-TEST_F(SpoolTest, AnExitRecordDeclaresNothingIfTheDiskLacksFrames) {
-  for (const uint32_t lost_count :
-       {1U, kExitRecordSlots - 1, kExitRecordSlots, 2 * kExitRecordSlots}) {
-    frame_count = 0;
-    stem.clear();
-    begin_take();
-    capture_frames(100);
-    storage.disk_fault = FillingStorage::DiskFault::kHung;
-    capture_frames(lost_count);
-    storage.disk_fault = {};
-    storage.reboot_in_order();
-    launch_app();
-    EXPECT_TRUE(wait_for_uploads().totals.loss.has_error(ErrorCode::kDataLoss));
-    EXPECT_EQ(stem.size(), 100);
-    EXPECT_EQ(declaration.version(), 0);
+    EXPECT_EQ(static_cast<bool>(wait_for_uploads().totals.loss), slot_offset == 0);
+    EXPECT_EQ(is_stem_complete(), slot_offset == 0);
   }
 }
 
 TEST_F(SpoolTest, AnExitRecordWithoutItsLogIsNoLoss) {
-  begin_take();
-  storage.files.clear();
-  storage.reboot_in_order();
+  storage.files["0000000000000066-exit"] = "";
   launch_app();
   EXPECT_TRUE(wait_for_uploads().totals.loss);
 }
@@ -636,17 +531,17 @@ TEST_F(SpoolTest, GivesUpAMissedTakeAfterTheUploadPeriodOfItsRun) {
   EXPECT_TRUE(wait_for_uploads().totals.loss);
 }
 
-// Expected failure: after a power loss, nothing shows where the capture ended.
-TEST_F(SpoolTest, AKillWithoutVolatileFilesShouldLoseNothing) {
+TEST_F(SpoolTest, AKillAndARebootReportAnUnknownEndAndNoLoss) {
   begin_take();
-  capture_frames(100);
-  spool->write_checkpoints();
+  capture_frames(107);
   storage.remove_volatile_files();
   launch_app();
-  const bool is_loss_reported = !wait_for_uploads().totals.loss;
-  const bool is_complete = is_stem_complete();
-  EXPECT_EQ(stem.size(), 100);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_complete && !is_loss_reported) << "WRONG-9", "WRONG-9");
+  const FrameTotals totals = wait_for_uploads().totals;
+  ASSERT_TRUE(totals.loss.has_error(ErrorCode::kUnknownOutcome));
+  EXPECT_THAT(totals.loss.error().message, testing::HasSubstr("end of the capture is unknown"));
+  EXPECT_EQ(totals.abandoned_count, 0);
+  EXPECT_EQ(stem.size(), 107);
+  EXPECT_EQ(declaration.version(), 0);
 }
 
 TEST_F(SpoolTest, DeclaresUnknownTakesAfterAnOrderlyExitAndAReboot) {
@@ -666,7 +561,7 @@ TEST_F(SpoolTest, ARebootAfterATakeOnAFullDiskIsAnError) {
   storage.disk_fault = {};
   storage.remove_volatile_files();
   launch_app();
-  EXPECT_TRUE(wait_for_uploads().totals.loss.has_error(ErrorCode::kDataLoss));
+  EXPECT_TRUE(wait_for_uploads().totals.loss.has_error(ErrorCode::kUnknownOutcome));
 }
 
 TEST_F(SpoolTest, DamageToTheEndOfTheNewestFileIsAnError) {
@@ -685,7 +580,8 @@ TEST_F(SpoolTest, DamageToTheEndOfTheNewestFileIsAnError) {
       storage.files[format_file_name(99 + kTakeId.number, kMarkerFileIndex)] = "";
     }
     launch_app();
-    EXPECT_TRUE(wait_for_uploads().totals.loss.has_error(ErrorCode::kDataLoss));
+    EXPECT_TRUE(wait_for_uploads().totals.loss.has_error(
+        has_marker_on_disk ? ErrorCode::kUnknownOutcome : ErrorCode::kDataLoss));
     EXPECT_FALSE(is_stem_complete());
   }
 }
@@ -755,7 +651,7 @@ TEST_F(SpoolTest, EachLostFrameIsCountedByOneLaunch) {
   EXPECT_EQ(abandoned_count, 1000 - stem.size());
 }
 
-TEST_F(SpoolTest, RecoversAndCountsFramesThatTheDeclarationDoesNotList) {
+TEST_F(SpoolTest, RecoversFramesThatTheDeclarationDoesNotListAndReportsAMissingOne) {
   begin_take();
   for (; frame_count < 10'000; ++frame_count) capture_frames(1);
   for (auto& [name, content] : storage.files) {
@@ -763,7 +659,7 @@ TEST_F(SpoolTest, RecoversAndCountsFramesThatTheDeclarationDoesNotList) {
       content[offset] = 0;
   }
   launch_app();
-  EXPECT_EQ(wait_for_uploads().totals.abandoned_count, 1);
+  EXPECT_TRUE(wait_for_uploads().totals.loss.has_error(ErrorCode::kUnknownOutcome));
   EXPECT_EQ(stem.size(), 4999);
   EXPECT_EQ(declaration.last_unlisted_frame().first_frame_index(), 9998);
 }
@@ -978,7 +874,8 @@ TEST_F(SpoolTest, TheCheckpointsOfATakeWithManyGapsLeaveTheSpaceToItsFrames) {
       storage.disk_fault = index % 200 >= 100 && index % 200 < 130 ? fault : kNone;
       capture_frames(5);
     }
-    storage.reboot_in_order();
+    spool->close_logs();
+    storage.remove_volatile_files();
     fail_uploads(ErrorCode::kUnavailable);
     const size_t file_count = storage.files.size();
     for (int launch_count = 0; launch_count < 10; ++launch_count) launch_app();
@@ -1004,7 +901,7 @@ TEST_F(SpoolTest, CheckpointsGetNoFilesOfTheirOwnWhileASyncIsPending) {
 
 TEST_F(SpoolTest, CheckpointsOnASlowDiskLeaveTheSpaceToTheFrames) {
   options.max_bytes = 1500 << 10;
-  for (const std::string_view ending : {"kill", "reboot", "power loss", "close"}) {
+  for (const std::string_view ending : {"kill", "power loss", "close"}) {
     SCOPED_TRACE(ending);
     frame_count = 0;
     stem.clear();
@@ -1013,14 +910,13 @@ TEST_F(SpoolTest, CheckpointsOnASlowDiskLeaveTheSpaceToTheFrames) {
     begin_take();
     for (int index = 0; index < 1000; ++index, ++frame_count) capture_frames(5);
     if (ending == "close") spool->close_logs();
-    if (ending == "reboot") storage.reboot_in_order();
     if (ending != "kill") storage.remove_volatile_files();
     storage.wait_for_disk = nullptr;
     launch_app();
     const FrameTotals totals = wait_for_uploads().totals;
     EXPECT_EQ(totals.abandoned_count, 0);
     EXPECT_EQ(stem.size(), 5000);
-    EXPECT_EQ(totals.loss.has_error(ErrorCode::kDataLoss), ending == "power loss");
+    EXPECT_EQ(totals.loss.has_error(ErrorCode::kUnknownOutcome), ending == "power loss");
     EXPECT_EQ(is_stem_complete(), ending != "power loss");
   }
 }

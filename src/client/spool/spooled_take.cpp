@@ -15,14 +15,12 @@ bool contains_stamp(const protocol::FrameRanges& ranges, Stamp stamp) {
   });
 }
 
-uint64_t count_frames_from(const protocol::FrameRanges& ranges, Stamp first) {
+/// Bounds a checkpoint.
+constexpr int kMaxMissingRanges = 1024;
+
+uint64_t count_frames(const protocol::FrameRanges& ranges) {
   uint64_t count = 0;
-  for (const pb::FrameRange& range : ranges) {
-    if (range.segment() < first.segment) continue;
-    const uint32_t begin = std::max(range.first_frame_index(),
-                                    range.segment() == first.segment ? first.frame_index : 0);
-    count += range.frame_count() - std::min(range.frame_count(), begin - range.first_frame_index());
-  }
+  for (const pb::FrameRange& range : ranges) count += range.frame_count();
   return count;
 }
 
@@ -43,12 +41,17 @@ void FrameTotals::record_loss(uint64_t frame_count, std::string_view cause) {
                fmt::format("{} frames could not be saved: {}", abandoned_count, cause)};
 }
 
-void FrameTotals::record_unknown_loss(TakeId take_id) {
-  loss =
-      Error{ErrorCode::kDataLoss,
-            fmt::format("an unknown number of frames may be lost: take {}: the spool "
-                        "lacks the end of the capture, after a power loss, damage or failed writes",
-                        format_take_id(take_id))};
+void FrameTotals::record_possible_loss(std::string_view cause) {
+  if (loss.has_error(ErrorCode::kDataLoss)) return;
+  loss = Error{ErrorCode::kUnknownOutcome,
+               fmt::format("whether frames are lost is unknown: {}", cause)};
+}
+
+void FrameTotals::record_unknown_end(TakeId take_id) {
+  record_possible_loss(
+      fmt::format("take {}: the end of the capture is unknown after a reboot, damage or failed "
+                  "writes, so the stem stays incomplete",
+                  format_take_id(take_id)));
 }
 
 SpooledTake::SpooledTake(FrameTotals& totals, pb::SpoolCheckpoint checkpoint,
@@ -59,12 +62,11 @@ SpooledTake::SpooledTake(FrameTotals& totals, pb::SpoolCheckpoint checkpoint,
       log_(std::move(log)) {}
 
 void SpooledTake::recover_frames(std::map<Stamp, std::string> payloads, bool is_end_known,
-                                 std::optional<uint32_t> exit_slot,
-                                 std::optional<Backlog> backlog) {
+                                 std::optional<uint32_t> exit_slot) {
   is_recovered_ = true;
+  log_ ? add_missing_frames(payloads) : checkpoint_.clear_missing_ranges();
   const protocol::FrameRanges declared = checkpoint_.declaration().ranges();
-  uint64_t missing_count =
-      count_frames_from(declared, end_stamp_) + checkpoint_.unlisted_pending_frame_count();
+  uint64_t unlisted_missing_count = checkpoint_.unlisted_pending_frame_count();
   const protocol::StampInterval unlisted =
       protocol::get_unlisted_interval(checkpoint_.declaration());
   const Stamp declared_end = unlisted.end;
@@ -74,27 +76,59 @@ void SpooledTake::recover_frames(std::map<Stamp, std::string> payloads, bool is_
       // It follows the last intact checkpoint.
       add_frame(stamp, as_byte_span(payload));
     } else if (unlisted.contains_stamp(stamp) || contains_stamp(declared, stamp)) {
-      missing_count -= missing_count > 0 ? 1 : 0;
+      if (unlisted_missing_count > 0 && unlisted.contains_stamp(stamp)) --unlisted_missing_count;
       ++unsaved_count_;
       frames_.push_back({.stamp = stamp, .payload = std::move(payload)});
     }
   }
   end_stamp_ = std::max(end_stamp_, declared_end);
-  missing_count -= std::min(missing_count, checkpoint_.lost_pending_frame_count());
-  if (backlog && backlog->sequence > checkpoint_.sequence()) {
-    const uint64_t found_count =
-        frames_.end() -
-        std::ranges::lower_bound(frames_, backlog->first_stamp, {}, &PendingFrame::stamp);
-    missing_count = backlog->frame_count - std::min(backlog->frame_count, found_count);
-    checkpoint_.set_sequence(backlog->sequence);
-  }
-  checkpoint_.set_lost_frame_count(checkpoint_.lost_frame_count() + missing_count);
+  if (unlisted_missing_count > 0) checkpoint_.set_unlisted_missing_count(unlisted_missing_count);
   is_end_known |= exit_slot == get_log_position(checkpoint_) % kExitRecordSlots;
   if (!checkpoint_.is_end_unknown())
     is_end_known ? checkpoint_.set_is_final(true) : checkpoint_.set_is_end_unknown(true);
   remove_settled_frames();
   is_closed_ = true;
   release_for_upload();
+}
+
+// An earlier recovery has noted those before the pending position.
+void SpooledTake::add_missing_frames(const std::map<Stamp, std::string>& payloads) {
+  protocol::FrameRanges missing;
+  const auto add_positions = [&](const protocol::FrameRanges& ranges, bool is_pending) {
+    for (const pb::FrameRange& range : ranges) {
+      const uint32_t frame_count = std::min(range.frame_count(), protocol::kMaxCapturedFrameIndex);
+      for (uint32_t offset = 0; offset < frame_count; ++offset) {
+        const Stamp stamp{range.segment(), range.first_frame_index() + offset};
+        if ((stamp >= end_stamp_) != is_pending || (is_pending && payloads.contains(stamp)))
+          continue;
+        protocol::append_position(missing, stamp.segment, stamp.frame_index);
+        if (missing.size() <= kMaxMissingRanges) continue;
+        missing.RemoveLast();
+        return checkpoint_.set_unlisted_missing_count(1);
+      }
+    }
+  };
+  add_positions(checkpoint_.missing_ranges(), false);
+  add_positions(checkpoint_.declaration().ranges(), true);
+  *checkpoint_.mutable_missing_ranges() = std::move(missing);
+}
+
+void SpooledTake::settle_missing_frames(uint64_t lost_count) {
+  if (lost_count > 0) record_loss(lost_count, "the spool was full, unwritable or damaged");
+  checkpoint_.clear_missing_ranges();
+  has_changed_ = true;
+}
+
+void SpooledTake::check_durability() {
+  if (!log_ || is_closed_ || observer_ == nullptr || has_reported_spool_error_) return;
+  const Status status = log_->check_durability();
+  if (status) return;
+  has_reported_spool_error_ = true;
+  observer_->on_spool_error(
+      {status.error().code,
+       fmt::format(
+           "the unsaved frames of take {} are only in memory, so a kill would lose them: {}",
+           format_take_id(get_id()), status.error().message)});
 }
 
 void SpooledTake::set_observer(FrameObserver* observer) {
@@ -141,7 +175,8 @@ void SpooledTake::add_frame(Stamp stamp, ByteSpan payload) {
   end_stamp_ = {stamp.segment, stamp.frame_index + 1};
   checkpoint_.set_captured_frame_count(checkpoint_.captured_frame_count() + 1);
   has_changed_ = true;
-  if (log_ && !is_recovered_) log_->append_frames(frames_, checkpoint_);
+  if (log_ && !is_recovered_) log_->append_frames(frames_);
+  check_durability();
 }
 
 void SpooledTake::close_take() {
@@ -177,8 +212,13 @@ pb::UploadRequest SpooledTake::make_upload(size_t max_frame_count) const {
   pb::UploadRequest request;
   request.set_take_number(checkpoint_.take_number());
   request.set_lists_undeclared_takes(frames_.empty() && checkpoint_.is_for_unknown_takes());
-  if (frames_.empty() && !request.lists_undeclared_takes())
-    *request.mutable_declaration() = checkpoint_.declaration();
+  if (frames_.empty() && !request.lists_undeclared_takes()) {
+    if (needs_declaration()) {
+      *request.mutable_declaration() = checkpoint_.declaration();
+    } else {
+      *request.mutable_counted_ranges() = checkpoint_.missing_ranges();
+    }
+  }
   Stamp run_end;
   for (const PendingFrame& frame : frames_) {
     if (frame.stamp >= released_end_ || max_frame_count-- == 0) break;
@@ -226,6 +266,7 @@ void SpooledTake::finish_upload(const pb::UploadRequest& request,
   }
   remove_settled_frames();
   if (request.has_declaration()) mark_declared();
+  if (!request.counted_ranges().empty()) settle_missing_frames(response.missing_frame_count());
   if (request.lists_undeclared_takes()) finish_listing(response);
 }
 
@@ -241,6 +282,8 @@ void SpooledTake::finish_listing(const pb::UploadResponse& response) {
 
 void SpooledTake::abandon_upload(const pb::UploadRequest& request, std::string_view cause) {
   if (request.lists_undeclared_takes()) return exclude_all_takes();
+  if (!request.counted_ranges().empty())
+    return settle_missing_frames(count_frames(request.counted_ranges()));
   if (request.has_declaration()) {
     log_warning("the declaration for take {} was refused: {}", format_take_id(get_id()), cause);
     checkpoint_.set_is_declared(true);
@@ -262,6 +305,7 @@ void SpooledTake::abandon_upload(const pb::UploadRequest& request, std::string_v
 void SpooledTake::write_checkpoint(WallTime now) {
   if (!is_closed_ && !checkpoint_.is_final()) checkpoint_.set_captured_unix_ms(to_unix_ms(now));
   if (!log_) return;
+  check_durability();
   if (has_changed_) {
     const Stamp pending = frames_.empty() ? end_stamp_ : frames_.front().stamp;
     checkpoint_.set_pending_segment(pending.segment);
@@ -272,10 +316,6 @@ void SpooledTake::write_checkpoint(WallTime now) {
         std::ranges::lower_bound(frames_, listed_end, {}, &PendingFrame::stamp) - frames_.begin();
     checkpoint_.set_unlisted_pending_frame_count(
         checkpoint_.declaration().has_last_unlisted_frame() ? frames_.size() - listed_count : 0);
-    if (is_recovered_) {
-      const uint64_t count = count_frames_from(checkpoint_.declaration().ranges(), pending);
-      checkpoint_.set_lost_pending_frame_count(count - std::min(count, listed_count));
-    }
   }
   // For a finished take too: after a kill between two removals, the rest must show no loss.
   log_->append_checkpoint(frames_, checkpoint_, std::exchange(has_changed_, false));
@@ -314,10 +354,12 @@ void SpooledTake::remove_settled_frames() {
   has_changed_ = true;
   if (!is_recovered_ || !frames_.empty() || !log_) return;
   // Only now, so that one launch reports it, and an app that stops at a loss has uploaded the rest.
-  if (is_undeclarable()) totals_.record_unknown_loss(get_id());
-  if (const uint64_t count = checkpoint_.lost_frame_count(); count > 0)
-    record_loss(count, "the spool was full, unwritable or damaged");
-  checkpoint_.clear_lost_frame_count();
+  if (is_undeclarable()) totals_.record_unknown_end(get_id());
+  if (checkpoint_.unlisted_missing_count() > 0) {
+    totals_.record_possible_loss(fmt::format(
+        "take {}: the spool lacks frames whose positions are unknown", format_take_id(get_id())));
+  }
+  checkpoint_.clear_unlisted_missing_count();
 }
 
 void SpooledTake::mark_declared() {

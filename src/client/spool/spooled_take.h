@@ -11,13 +11,14 @@ namespace cuckoo::spool {
 struct FrameTotals {
   uint64_t saved_count = 0;
   uint64_t abandoned_count = 0;
-  /// kDataLoss once a frame has been given up.
+  /// kDataLoss once a frame has been given up. Otherwise kUnknownOutcome if frames may be lost.
   Status loss;
   /// False if only earlier runs of the app lost frames.
   bool has_own_loss = false;
 
   void record_loss(uint64_t frame_count, std::string_view cause);
-  void record_unknown_loss(TakeId take_id);
+  void record_possible_loss(std::string_view cause);
+  void record_unknown_end(TakeId take_id);
 };
 
 /// What one run of the app captured for one take: its declaration, and the frames that are not
@@ -27,10 +28,10 @@ class SpooledTake {
   /// `log` is null if the spool has no storage.
   SpooledTake(FrameTotals& totals, pb::SpoolCheckpoint checkpoint, std::shared_ptr<TakeLog> log);
 
-  /// Adds the frames of a log, counts the declared ones that it lacks as lost, and releases all.
+  /// Adds the frames of a log, notes the declared ones that it lacks, and releases all.
   /// Unless `is_end_known`, or `exit_slot` is that of the log's end, the take is never declared.
   void recover_frames(std::map<Stamp, std::string> payloads, bool is_end_known = true,
-                      std::optional<uint32_t> exit_slot = {}, std::optional<Backlog> backlog = {});
+                      std::optional<uint32_t> exit_slot = {});
 
   /// Also applies to the takes of add_missed_take().
   void set_observer(FrameObserver* observer);
@@ -66,7 +67,8 @@ class SpooledTake {
   }
   [[nodiscard]] bool is_released() const { return is_released_; }
   [[nodiscard]] bool is_finished() const {
-    return is_closed_ && frames_.empty() && (checkpoint_.is_declared() || is_undeclarable());
+    return is_closed_ && frames_.empty() && !needs_declaration() &&
+           checkpoint_.missing_ranges().empty();
   }
   /// The ended run owes nothing now, but still has its seat.
   [[nodiscard]] bool is_awaiting_seat_loss() const { return is_awaiting_seat_loss_; }
@@ -75,7 +77,8 @@ class SpooledTake {
   [[nodiscard]] bool needs_upload() const {
     return has_released_frames() || (is_released_ && !is_finished());
   }
-  /// Requires needs_upload(). Has the oldest released frames, or after those the declaration.
+  /// Requires needs_upload(). Has the oldest released frames, or after those the declaration, or
+  /// after that the missing ranges.
   [[nodiscard]] pb::UploadRequest make_upload(size_t max_frame_count) const;
   void finish_upload(const pb::UploadRequest& request, const pb::UploadResponse& response);
   /// Gives up everything that `request` had, because the servers will never accept it.
@@ -91,6 +94,12 @@ class SpooledTake {
   [[nodiscard]] bool is_undeclarable() const {
     return checkpoint_.is_end_unknown() && !checkpoint_.is_for_unknown_takes();
   }
+  [[nodiscard]] bool needs_declaration() const {
+    return !checkpoint_.is_declared() && !is_undeclarable();
+  }
+  void add_missing_frames(const std::map<Stamp, std::string>& payloads);
+  void settle_missing_frames(uint64_t lost_count);
+  void check_durability();
   void finish_listing(const pb::UploadResponse& response);
   PendingFrame* find_unsaved_frame(Stamp stamp);
   void settle_frame(PendingFrame& frame, bool is_saved);
@@ -111,6 +120,7 @@ class SpooledTake {
   bool has_changed_ = true;
   bool is_recovered_ = false;
   bool is_awaiting_seat_loss_ = false;
+  bool has_reported_spool_error_ = false;
   pb::SpoolCheckpoint checkpoint_;
   std::shared_ptr<TakeLog> log_;
   std::vector<std::shared_ptr<SpooledTake>> missed_takes_;

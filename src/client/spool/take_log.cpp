@@ -18,6 +18,8 @@ constexpr size_t kMaxInlineCheckpointBytes = 1 << 10;
 constexpr size_t kMaxInlineCheckpointBacklog = 100;
 /// While a sync is pending, such a checkpoint is deferred until it adds at most this to each frame.
 constexpr size_t kMaxCheckpointBytesPerFrame = 16;
+/// With more unsynced checkpoints, the disk is over a second behind.
+constexpr size_t kMaxUnsyncedCheckpoints = 3;
 
 bool exceeds_inline_limits(const std::deque<PendingFrame>& frames,
                            const pb::SpoolCheckpoint& checkpoint) {
@@ -26,11 +28,6 @@ bool exceeds_inline_limits(const std::deque<PendingFrame>& frames,
 }
 
 Stamp get_next_stamp(Stamp stamp) { return {stamp.segment, stamp.frame_index + 1}; }
-
-uint64_t count_settled_frames(const std::deque<PendingFrame>& frames, Stamp first_stamp) {
-  return std::ranges::count(std::ranges::lower_bound(frames, first_stamp, {}, &PendingFrame::stamp),
-                            frames.end(), true, &PendingFrame::is_settled);
-}
 }  // namespace
 
 /// A log's files on disk, or its volatile files.
@@ -62,21 +59,19 @@ class LogCopy : public std::enable_shared_from_this<LogCopy> {
   /// the copy must have all of them.
   [[nodiscard]] bool can_defer_checkpoint(const std::deque<PendingFrame>& frames,
                                           const pb::SpoolCheckpoint& checkpoint) const;
-  /// Syncs the frames without `checkpoint`.
-  void defer_checkpoint(const pb::SpoolCheckpoint& checkpoint);
+  /// Syncs the frames without a checkpoint.
+  void defer_checkpoint();
   [[nodiscard]] bool has_deferred_checkpoint() const { return has_deferred_checkpoint_; }
   [[nodiscard]] bool has_pending_sync() const { return unsynced_checkpoint_count_ > 0; }
+  [[nodiscard]] bool is_stalled() const {
+    return unsynced_checkpoint_count_ > kMaxUnsyncedCheckpoints;
+  }
   /// This copy need not keep the frames that `other` has synced.
   void skip_synced_frames(const LogCopy& other) { skipped_end_ = other.synced_end_; }
   /// True if the last append failed or left frames out.
   [[nodiscard]] bool is_behind() const { return is_behind_; }
   /// True if no checkpoint has been synced since a failure.
   [[nodiscard]] bool has_failed() const { return first_retry_index_.has_value(); }
-  /// A recovery from intact files reaches at least this position.
-  [[nodiscard]] uint64_t get_synced_position() const { return synced_position_.value_or(0); }
-  [[nodiscard]] bool is_end_synced() const { return last_checkpoint_append_.is_final; }
-  /// Follows the frames of every append that has succeeded.
-  [[nodiscard]] Stamp get_written_end() const { return written_end_; }
   /// Forgets every file, and appends the names to `names`.
   void release_files(std::vector<std::string>& names);
 
@@ -86,8 +81,7 @@ class LogCopy : public std::enable_shared_from_this<LogCopy> {
     Stamp end_stamp;                     ///< Follows the frames of this and all earlier appends.
     std::optional<Stamp> pending_stamp;  ///< That of the checkpoint, if there is one.
     uint64_t earlier_failure_count = 0;
-    std::optional<uint64_t> position;  ///< That of the checkpoint, even a deferred one.
-    bool is_final = false;
+    bool is_checkpoint = false;  ///< Even a deferred one.
   };
 
   void write_records(const std::deque<PendingFrame>& frames, const pb::SpoolCheckpoint* checkpoint,
@@ -115,8 +109,6 @@ class LogCopy : public std::enable_shared_from_this<LogCopy> {
   Stamp unwritten_stamp_;
   Stamp synced_end_;
   Stamp skipped_end_;
-  Stamp written_end_;
-  std::optional<uint64_t> synced_position_;
   uint64_t written_checkpoint_position_ = 0;
   /// Includes deferred ones.
   size_t unsynced_checkpoint_count_ = 0;
@@ -151,13 +143,13 @@ bool LogCopy::can_defer_checkpoint(const std::deque<PendingFrame>& frames,
          checkpoint.ByteSizeLong() > new_frame_count * kMaxCheckpointBytesPerFrame;
 }
 
-void LogCopy::defer_checkpoint(const pb::SpoolCheckpoint& checkpoint) {
+void LogCopy::defer_checkpoint() {
   has_deferred_checkpoint_ = true;
   if (is_volatile_) return;
   start_append({.file_index = files_.back().index,
                 .end_stamp = unwritten_stamp_,
                 .earlier_failure_count = failure_count_,
-                .position = get_log_position(checkpoint)},
+                .is_checkpoint = true},
                "", true);
 }
 
@@ -189,19 +181,11 @@ void LogCopy::write_records(const std::deque<PendingFrame>& frames,
                 .end_stamp = unwritten_stamp_,
                 .earlier_failure_count = failure_count_};
   if (checkpoint != nullptr) {
-    if (is_behind_ && !is_recovered_) {
-      pb::SpoolCheckpoint amended = *checkpoint;
-      amended.set_lost_pending_frame_count(count_settled_frames(frames, frame->stamp));
-      append_checkpoint_record(id_, amended, bytes);
-    } else {
-      append_checkpoint_record(id_, *checkpoint, bytes);
-    }
+    append_checkpoint_record(id_, *checkpoint, bytes);
     append.pending_stamp = {checkpoint->pending_segment(), checkpoint->pending_frame_index()};
-    append.position = get_log_position(*checkpoint);
-    append.is_final = checkpoint->is_final();
-    written_checkpoint_position_ = *append.position;
+    append.is_checkpoint = true;
+    written_checkpoint_position_ = get_log_position(*checkpoint);
     has_deferred_checkpoint_ = false;
-    if (!synced_position_) synced_position_ = append.position;
     const size_t full_byte_count = has_space() ? kFullFileBytes : kFullFileBytesAtLimit;
     needs_new_file_ = !is_volatile_ && file.byte_count + bytes.size() >= full_byte_count;
   }
@@ -213,7 +197,7 @@ void LogCopy::write_records(const std::deque<PendingFrame>& frames,
 }
 
 void LogCopy::start_append(const Append& append, std::string bytes, bool requires_sync) {
-  if (append.position) ++unsynced_checkpoint_count_;
+  if (append.is_checkpoint) ++unsynced_checkpoint_count_;
   space_.storage
       .append_to_file(format_file_name(id_, append.file_index, is_volatile_), std::move(bytes),
                       requires_sync)
@@ -223,13 +207,11 @@ void LogCopy::start_append(const Append& append, std::string bytes, bool require
 }
 
 void LogCopy::finish_append(const Append& append, const Status& status) {
-  if (append.position) --unsynced_checkpoint_count_;
+  if (append.is_checkpoint) --unsynced_checkpoint_count_;
   if (append.earlier_failure_count != failure_count_ || files_.empty()) return;
   if (!status) return handle_failure(status);
-  written_end_ = std::max(written_end_, append.end_stamp);
-  if (!append.position) return;
+  if (!append.is_checkpoint) return;
   synced_end_ = append.end_stamp;
-  synced_position_ = append.position;
   if (!append.pending_stamp) return;
   first_retry_index_.reset();
   if (!is_behind_) create_marker();
@@ -308,22 +290,15 @@ void LogCopy::remove_file(const LogFile& file) {
 
 TakeLog::TakeLog(LogSpace& space, uint64_t id, const RecoveredLog* recovered)
     : space_(space),
-      id_(id),
-      exit_record_name_(format_exit_record_name(id)),
-      is_recovered_(recovered != nullptr),
-      has_exit_record_(recovered != nullptr && recovered->has_exit_record),
       disk_copy_(std::make_shared<LogCopy>(space, id, false, recovered)),
       volatile_copy_(std::make_shared<LogCopy>(space, id, true, recovered)) {
-  if (has_exit_record_) space_.used_bytes += kExitRecordBytes;
-  if (recovered != nullptr) backlog_names_ = recovered->backlog_names;
+  if (recovered != nullptr) obsolete_names_ = recovered->obsolete_names;
 }
 
-void TakeLog::append_frames(const std::deque<PendingFrame>& frames,
-                            const pb::SpoolCheckpoint& checkpoint) {
+void TakeLog::append_frames(const std::deque<PendingFrame>& frames) {
   for (LogCopy* copy : {volatile_copy_.get(), disk_copy_.get()}) {
     if (!copy->is_behind()) copy->append_records(frames, nullptr);
   }
-  update_exit_record(checkpoint);
 }
 
 void TakeLog::append_checkpoint(const std::deque<PendingFrame>& frames,
@@ -331,65 +306,23 @@ void TakeLog::append_checkpoint(const std::deque<PendingFrame>& frames,
   volatile_copy_->skip_synced_frames(*disk_copy_);
   for (LogCopy* copy : {volatile_copy_.get(), disk_copy_.get()}) {
     if (disk_copy_->has_pending_sync() && copy->can_defer_checkpoint(frames, checkpoint)) {
-      if (has_changed) copy->defer_checkpoint(checkpoint);
+      if (has_changed) copy->defer_checkpoint();
     } else if (has_changed || copy->is_behind() || copy->has_deferred_checkpoint()) {
       copy->append_records(frames, &checkpoint);
     }
   }
-  update_exit_record(checkpoint);
-  update_backlog_record(frames, checkpoint);
 }
 
-void TakeLog::update_backlog_record(const std::deque<PendingFrame>& frames,
-                                    const pb::SpoolCheckpoint& checkpoint) {
-  if (is_recovered_) return;
-  Backlog backlog;
-  if (volatile_copy_->has_failed()) {
-    const Stamp written_end =
-        std::max(disk_copy_->get_written_end(), volatile_copy_->get_written_end());
-    backlog = {checkpoint.sequence(),
-               {checkpoint.pending_segment(), checkpoint.pending_frame_index()},
-               frames.size() - count_settled_frames(frames, written_end)};
-  }
-  if (const std::string name = format_backlog_name(id_, backlog, true);
-      name != volatile_backlog_name_)
-    space_.storage.rename_volatile_file(std::exchange(volatile_backlog_name_, name), name);
-
-  if (!disk_copy_->has_failed() || !volatile_copy_->has_failed()) return remove_backlog_record();
-  std::vector names{format_backlog_name(id_, backlog, false)};
-  if (names == backlog_names_) return;
-  space_.storage.append_to_file(names.front(), "", false);
-  remove_backlog_record();
-  backlog_names_ = std::move(names);
-}
-
-void TakeLog::remove_backlog_record() {
-  for (const std::string& name : std::exchange(backlog_names_, {}))
-    space_.storage.remove_file(name);
-}
-
-void TakeLog::update_exit_record(const pb::SpoolCheckpoint& checkpoint) {
-  if (is_recovered_ || (checkpoint.is_final() && !has_exit_record_)) return;
-  if (disk_copy_->is_end_synced()) return remove_exit_record();
-  if (!std::exchange(has_exit_record_, true)) space_.used_bytes += kExitRecordBytes;
-  const uint64_t position = get_log_position(checkpoint);
-  std::optional<uint32_t> slot_index;
-  if (position - disk_copy_->get_synced_position() < kExitRecordSlots)
-    slot_index = position % kExitRecordSlots;
-  space_.storage.set_exit_slot(exit_record_name_, slot_index);
-}
-
-void TakeLog::remove_exit_record() {
-  if (!std::exchange(has_exit_record_, false)) return;
-  space_.used_bytes -= kExitRecordBytes;
-  space_.storage.remove_file(exit_record_name_);
+Status TakeLog::check_durability() const {
+  if (!volatile_copy_->is_behind()) return {};
+  if (disk_copy_->is_stalled())
+    return Error{ErrorCode::kUnavailable, "the spool's disk does not respond"};
+  return disk_copy_->is_behind() ? space_.status : Status();
 }
 
 void TakeLog::remove_files() {
-  remove_exit_record();
-  remove_backlog_record();
-  if (!volatile_backlog_name_.empty())
-    space_.storage.remove_file(std::exchange(volatile_backlog_name_, {}));
+  for (const std::string& name : std::exchange(obsolete_names_, {}))
+    space_.storage.remove_file(name);
   std::vector<std::string> names;
   disk_copy_->release_files(names);
   volatile_copy_->release_files(names);

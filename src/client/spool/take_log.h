@@ -34,30 +34,19 @@ class TakeLog {
   /// Continues `recovered`, the log of an ended run, or starts a new log if that is null.
   TakeLog(LogSpace& space, uint64_t id, const RecoveredLog* recovered = nullptr);
 
-  /// Appends the newest frames to each copy whose last append succeeded. `checkpoint` counts them.
-  void append_frames(const std::deque<PendingFrame>& frames, const pb::SpoolCheckpoint& checkpoint);
+  /// Appends the newest frames to each copy whose last append succeeded.
+  void append_frames(const std::deque<PendingFrame>& frames);
   /// Appends the frames that a copy lacks, as far as the space allows, then `checkpoint`, and
   /// syncs. Unless `has_changed`, it skips a copy that is up to date.
   void append_checkpoint(const std::deque<PendingFrame>& frames,
                          const pb::SpoolCheckpoint& checkpoint, bool has_changed);
   void remove_files();
+  /// An error while neither copy keeps up, so that a kill would lose the newest frames.
+  [[nodiscard]] Status check_durability() const;
 
  private:
-  void update_exit_record(const pb::SpoolCheckpoint& checkpoint);
-  void remove_exit_record();
-  void update_backlog_record(const std::deque<PendingFrame>& frames,
-                             const pb::SpoolCheckpoint& checkpoint);
-  void remove_backlog_record();
-
   LogSpace& space_;
-  const uint64_t id_;
-  const std::string exit_record_name_;
-  /// The exit record of a recovered log describes the ended run, and does not change.
-  const bool is_recovered_;
-  bool has_exit_record_;
-  /// The record on the disk, or all recovered ones.
-  std::vector<std::string> backlog_names_;
-  std::string volatile_backlog_name_;
+  std::vector<std::string> obsolete_names_;
   std::shared_ptr<LogCopy> disk_copy_;
   std::shared_ptr<LogCopy> volatile_copy_;
 };

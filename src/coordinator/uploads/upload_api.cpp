@@ -4,6 +4,8 @@
 
 #include "coordinator/rooms/room_index.h"
 #include "coordinator/timeout.h"
+#include "mixer/commands/former_instances.h"
+#include "protocol/instance_hash.h"
 #include "protocol/take_timeline.h"
 
 namespace cuckoo::coordinator {
@@ -50,6 +52,15 @@ bool has_instance_seat(const Result<VersionedRecord>& room, const pb::UploadClai
       room ? protocol::find_member(room->record.state(), claims.user_id()) : nullptr;
   return member != nullptr && member->instance_id() == claims.instance_id() &&
          !room->record.state().is_closed();
+}
+
+pb::RoomCommandRequest make_member_request(const pb::UploadClaims& claims) {
+  pb::RoomCommandRequest request;
+  request.set_room_id(claims.room_id());
+  request.set_instance_id(claims.instance_id());
+  request.mutable_issuer()->set_room_id(claims.room_id());
+  request.mutable_issuer()->set_user_id(claims.user_id());
+  return request;
 }
 
 Error make_deleted_take_error(TakeId take_id) {
@@ -175,11 +186,7 @@ Future<Status> UploadApi::free_seat(pb::UploadClaims claims, uint64_t command_id
   const auto room = co_await read_room_record(key_value_store_, claims.room_id());
   if (!room && !room.has_error(ErrorCode::kNotFound)) co_return room.error();
   if (!has_instance_seat(room, claims)) co_return Status();
-  pb::RoomCommandRequest request;
-  request.set_room_id(claims.room_id());
-  request.set_instance_id(claims.instance_id());
-  request.mutable_issuer()->set_room_id(claims.room_id());
-  request.mutable_issuer()->set_user_id(claims.user_id());
+  pb::RoomCommandRequest request = make_member_request(claims);
   // The seat shows that no removal up to this event applies to the instance.
   request.mutable_issuer()->set_issued_sequence(room->record.state().sequence());
   request.mutable_command()->set_id(command_id);
@@ -189,9 +196,26 @@ Future<Status> UploadApi::free_seat(pb::UploadClaims claims, uint64_t command_id
   co_return event || protocol::implies_no_seat(event.error()) ? Status() : event.error();
 }
 
+Future<Result<VersionedRecord>> UploadApi::read_record_after_join(pb::UploadClaims claims) {
+  const auto may_join = [&](const Result<VersionedRecord>& room) {
+    return room && mixer::may_instance_join(room->record, claims.user_id(), claims.instance_id());
+  };
+  Result<VersionedRecord> room = co_await read_room_record(key_value_store_, claims.room_id());
+  if (!may_join(room)) co_return std::move(room);
+  pb::RoomCommandRequest request = make_member_request(claims);
+  request.set_cancels_join(true);
+  request.mutable_command()->set_id(
+      protocol::hash_instance(claims.user_id(), claims.instance_id()));
+  request.mutable_command()->set_kind(pb::COMMAND_SET_READY);
+  std::ignore = co_await room_router_.send_command(request);
+  room = co_await read_room_record(key_value_store_, claims.room_id());
+  if (!may_join(room)) co_return std::move(room);
+  co_return Error{ErrorCode::kUnavailable, "a join of the app instance may still commit"};
+}
+
 ApiReply UploadApi::list_undeclared_takes(pb::UploadClaims claims, uint32_t after_number) {
   // The seat is read first: if it is gone, every take that the instance owes has begun.
-  const auto room = co_await read_room_record(key_value_store_, claims.room_id());
+  const auto room = co_await read_record_after_join(claims);
   if (!room && !room.has_error(ErrorCode::kNotFound)) co_return room.error();
   pb::UploadResponse response;
   response.set_has_seat(has_instance_seat(room, claims));

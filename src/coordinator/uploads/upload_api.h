@@ -5,6 +5,7 @@
 #include "coordinator/downloads/take_reader.h"
 #include "coordinator/http/api_router.h"
 #include "coordinator/http/rate_limiter.h"
+#include "coordinator/rooms/room_index.h"
 #include "coordinator/rooms/room_router.h"
 #include "coordinator/uploads/upload_rules.h"
 
@@ -26,6 +27,8 @@ class UploadApi {
                                        const pb::UploadRequest& upload);
   /// Succeeds too if the instance has no seat.
   Future<Status> free_seat(pb::UploadClaims claims, uint64_t command_id);
+  /// Returns the room's record, once no first join of the instance can commit after it.
+  Future<Result<VersionedRecord>> read_record_after_join(pb::UploadClaims claims);
   ApiReply list_undeclared_takes(pb::UploadClaims claims, uint32_t after_number);
   /// Fails with kPermissionDenied if the take is deleted, so that a client can tell it from a take
   /// that may still turn up.

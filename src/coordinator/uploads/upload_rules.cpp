@@ -47,6 +47,26 @@ const api::Stem& get_stem(const api::Take& take, MemberId member_id) {
   return stem == take.stems().end() ? api::Stem::default_instance() : *stem;
 }
 
+/// Both lists are in stamp order.
+uint32_t count_missing_frames(const api::Stem& stem, const protocol::FrameRanges& ranges) {
+  uint64_t missing_count = 0;
+  auto run = stem.ranges().begin();
+  for (const pb::FrameRange& range : ranges) {
+    const Stamp begin{range.segment(), range.first_frame_index()};
+    const Stamp end{range.segment(), range.first_frame_index() + range.frame_count()};
+    missing_count += range.frame_count();
+    for (; run != stem.ranges().end(); ++run) {
+      const Stamp run_end{run->segment(), run->first_frame_index() + run->frame_count()};
+      const Stamp overlap_begin = std::max(begin, Stamp{run->segment(), run->first_frame_index()});
+      const Stamp overlap_end = std::min(end, run_end);
+      if (overlap_begin < overlap_end)
+        missing_count -= overlap_end.frame_index - overlap_begin.frame_index;
+      if (run_end > end) break;
+    }
+  }
+  return std::min<uint64_t>(missing_count, UINT32_MAX);
+}
+
 Status plan_declaration(const pb::Participant& participant, const pb::UploadClaims& claims,
                         const pb::CaptureDeclaration& declaration, UploadPlan& plan) {
   if (declaration.instance_id() != claims.instance_id())
@@ -135,6 +155,14 @@ Result<UploadPlan> plan_upload(const api::Take& take, const pb::UploadClaims& cl
   plan.addition.participant.set_user_id(participant->user_id());
   const protocol::CapturePermit permit(description, *participant, claims.instance_id());
   const api::Stem& stem = get_stem(take, participant->member_id());
+  if (!upload.counted_ranges().empty() && take.state() != api::TAKE_STATE_FINISHED) {
+    return Error{
+        ErrorCode::kConflict,
+        fmt::format("the missing frames of take {} can be counted only once it is finished",
+                    take.take_id())};
+  }
+  if (!upload.counted_ranges().empty())
+    plan.response.set_missing_frame_count(count_missing_frames(stem, upload.counted_ranges()));
   // An honest stem has one frame per tick at most, although each segment offers every later tick.
   const auto is_stem_full_at = [&](int64_t tick) {
     return stem.frame_count() >= tick - first_tick;

@@ -229,6 +229,8 @@ Status check_instance(const pb::RoomRecord& record, const std::string& user_id,
   if (!join.is_resumption() && (has_ended || has_timed_out))
     return make_denial("this app instance has joined before, and has left or been replaced");
   if (has_timed_out) return {};
+  if (!join.is_resumption() && is_join_cancelled(record, user_id, join.instance_id()))
+    return make_denial("this app instance has ended");
   if (join.is_resumption() && current_id != 0) return make_denial(kReplacedMessage);
   // A run that the record does not list may have lost its seat under an earlier release.
   if (join.is_resumption() && (has_ended || was_unseated_by_command(record, user_id)))
@@ -290,6 +292,7 @@ Result<pb::RoomEvent> decide_command(const pb::RoomRecord& record,
                                      const pb::RoomCommandRequest& request) {
   const Result<pb::Command> command = read_command(request);
   if (!command) return command.error();
+  if (request.cancels_join()) return make_conflict("the app instance has ended");
   const bool is_from_member = request.has_issuer();
   if (auto event = find_applied_event(record, *command, is_from_member)) return std::move(*event);
   Status status = is_from_member ? check_permission(record, request, *command) : Status();

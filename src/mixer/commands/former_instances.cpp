@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "mixer/commands/command_history.h"
 #include "protocol/instance_hash.h"
 #include "protocol/room_state.h"
 
@@ -58,6 +59,18 @@ bool has_instance_ended(const pb::RoomRecord& record, const std::string& user_id
   const auto& hashes = record.ended_instance_hashes();
   return std::count(hashes.begin(), hashes.end(), protocol::hash_instance(user_id, instance_id)) >
          0;
+}
+
+bool is_join_cancelled(const pb::RoomRecord& record, const std::string& user_id,
+                       uint64_t instance_id) {
+  return find_rejection(record, protocol::hash_instance(user_id, instance_id), true).has_value();
+}
+
+bool may_instance_join(const pb::RoomRecord& record, const std::string& user_id,
+                       uint64_t instance_id) {
+  return !record.state().is_closed() && get_current_instance_id(record, user_id) != instance_id &&
+         !has_instance_ended(record, user_id, instance_id) &&
+         !is_join_cancelled(record, user_id, instance_id);
 }
 
 uint64_t get_current_instance_id(const pb::RoomRecord& record, const std::string& user_id) {

@@ -17,6 +17,14 @@ const pb::RoomRecord::TimedOutInstance* find_timed_out_instance(const pb::RoomRe
 bool has_instance_ended(const pb::RoomRecord& record, const std::string& user_id,
                         uint64_t instance_id);
 
+/// True if the room has recorded a RoomCommandRequest with cancels_join for the run.
+bool is_join_cancelled(const pb::RoomRecord& record, const std::string& user_id,
+                       uint64_t instance_id);
+
+/// False once a first join of the run can no longer commit after `record`.
+bool may_instance_join(const pb::RoomRecord& record, const std::string& user_id,
+                       uint64_t instance_id);
+
 /// Returns the id of the user's run that has a seat or may resume, or 0.
 uint64_t get_current_instance_id(const pb::RoomRecord& record, const std::string& user_id);
 
