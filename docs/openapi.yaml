@@ -876,14 +876,17 @@ components:
         number: {type: integer}
         song: {$ref: "#/components/schemas/Song"}
         started_unix_ms: {type: integer, format: int64}
-        segments: {type: array, items: {$ref: "#/components/schemas/Segment"}}
+        segments:
+          type: array
+          items: {$ref: "#/components/schemas/Segment"}
+          description: A segment of the song ends at the next one's left_frame_index, which never passes the song's end.
         participants: {type: array, items: {$ref: "#/components/schemas/Participant"}}
         stop_sequence: {type: integer}
         is_sealing: {type: boolean}
         is_interrupted:
           type: boolean
           description: The take was stopped because no member was reachable, or because etcd lost the room.
-        stop_tick: {type: integer, description: When a paused take was stopped.}
+        stop_tick: {type: integer, description: "When the stop took effect, if the take was paused or a fault delayed the stop past the song's end."}
         abandoned_tick:
           type: integer
           description: The room lost its mixers and members after this tick. Only saved frames extend the take past it.

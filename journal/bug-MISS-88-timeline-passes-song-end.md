@@ -1,4 +1,4 @@
-# MISS-88: a take's timeline passes the song's end if its stop is late (open)
+# MISS-88: a take's timeline passes the song's end if its stop is late
 
 **Found by.** Independent testers, history of clients' requests.
 
@@ -7,6 +7,10 @@ Since WRONG-17, the take's frames and files still end with the song.
 
 **Cause.** The stop is a command, and takes effect after its announcement. It was not traced further.
 
-**Fix.** Not reached. Dating the stop back would announce it after its position.
+**Fix.** The API's view of a take moves a late pause or stop back to the song's end, limits every `left_frame_index`, and gives the real
+tick as `stop_tick`. That also corrects takes that are stored already. A seek that takes effect after the end keeps its tick, which dates its frames.
 
-**Test.** `tests/repro/known/timeline_passes_song_end.py` is the expected failure.
+**Rejected.** Dating the stop back in the room would announce it after its position. Changing the stored description would break
+the stores' rule that a segment only moves to a later tick, by which they tell a former primary's stop from its successor's.
+
+**Tests.** `TakeViewTest`, `tests/regression/test_song_end.py`.

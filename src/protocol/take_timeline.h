@@ -11,6 +11,10 @@ namespace cuckoo::protocol {
 /// must have a successor. An outage can delay that successor for any time past the song's end.
 uint32_t get_played_end(const pb::TakeDescription& take, int index);
 
+/// Moves each pause and stop that took effect after the song's end back to that end, and limits
+/// every left_frame_index to it. get_played_end() and a stopped take's stop tick do not change.
+void clamp_segments_to_song(pb::TakeDescription& take);
+
 /// For a take that is not stopped, returns the start of its last segment.
 Tick get_stop_tick(const pb::TakeDescription& take);
 

@@ -43,7 +43,6 @@ def test_nothing_past_the_end_is_saved_while_etcd_delays_the_stop(cluster, room)
     assert take["frame_count"] == SONG_FRAME_COUNT
 
 
-@pytest.mark.known_issue("MISS-88")
 def test_timeline_ends_with_the_song_although_the_mixers_were_frozen(cluster, room):
     pause_nodes_over_song_end(cluster, "mixer")
     segments = room.wait_for_take()["description"]["segments"]

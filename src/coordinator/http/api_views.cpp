@@ -4,6 +4,7 @@
 
 #include "coordinator/export/export.h"
 #include "protocol/room_state.h"
+#include "protocol/take_timeline.h"
 
 namespace cuckoo::coordinator {
 namespace {
@@ -83,6 +84,7 @@ api::Take make_open_take_view(const pb::TakeDescription& description) {
   take.set_take_id(format_take_id({description.room_id(), description.number()}));
   take.set_state(get_open_take_state(description));
   *take.mutable_description() = description;
+  protocol::clamp_segments_to_song(*take.mutable_description());
   return take;
 }
 
