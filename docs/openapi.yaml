@@ -885,7 +885,7 @@ components:
         is_sealing: {type: boolean}
         is_interrupted:
           type: boolean
-          description: The take was stopped because no member was reachable, or because etcd lost the room.
+          description: The take was stopped because no member was reachable in time, or because etcd lost the room.
         stop_tick: {type: integer, description: "When the stop took effect, if the take was paused or a fault delayed the stop past the song's end."}
         abandoned_tick:
           type: integer

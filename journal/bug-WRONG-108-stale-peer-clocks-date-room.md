@@ -13,3 +13,5 @@
 **Tests.** `WallClockTest.PeerReadingsFromBeforeAClockStepDoNotDateARoom`, `tests/repro/history/stale_peer_clocks_date_room.py`.
 
 **Rejected.** Trusting the mixer's clock whenever the coordinator's agrees: the two can share a machine. Keeping each peer's offset from the mixer's clock: the offsets are wrong once that clock alone is corrected.
+
+**Outcome.** The final fix of WRONG-101 deleted the peers' readings, and this test with them.

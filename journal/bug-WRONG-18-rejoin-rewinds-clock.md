@@ -16,3 +16,5 @@ version sends none, and the mixer's wall clock then decides, as it does without 
 
 **Tests.** `RecoveredClockTest.NoSingleWrongValueMovesTheClock`,
 `tests/repro/mixer/delayed_rejoin_rewinds_room_clock.py`.
+
+**Outcome.** Since the final fix of WRONG-101, such a request is refused instead (`RecoveredClockTest.StaleOrFalseEstimateIsRefusedAndADelayedOneIsCorrected`).

@@ -88,7 +88,7 @@ A program checked that each named test exists.
 | `store/hand_back_deletes_last_copy.py` | LOSS-3 | Covered by `LastCopy.FormerReplicaHandsBackWhatNoScrubberHasFoundCorrupt` |
 | `api/take_unreadable_after_downtime.py` | LOSS-4 | Covered by `TakeTimelineTest.DelayedStopExtendsNoSegmentPastItsSongOrItsAbandonment`, `ExportTest.ALateStopDoesNotLengthenTheFilesPastTheSong` |
 | `mixer/take_grows_during_downtime.py` | LOSS-4 | Covered by `TakeTimelineTest.DelayedStopExtendsNoSegmentPastItsSongOrItsAbandonment`, `TakeEndTest.TakeWithoutASongLengthDoesNotGrowWhileNobodyPlaysIt` |
-| `privacy/member_room_time_ruins_take.py` | LOSS-4 | Covered by `RecoveredClockTest.NoSingleWrongValueMovesTheClock` |
+| `privacy/member_room_time_ruins_take.py` | LOSS-4 | Covered by `RecoveredClockTest.StaleOrFalseEstimateIsRefusedAndADelayedOneIsCorrected` |
 | `privacy/upload_flood_blocks_seal.py` | LOSS-5 | Covered by `Quota.UploadsOfTooManyBlobsOrBytesAreRefusedForThatMemberAlone` |
 | `privacy/upload_flood_blocks_store_restart.py` | LOSS-5 | Covered by `Quota.UploadsOfTooManyBlobsOrBytesAreRefusedForThatMemberAlone` |
 | `privacy/oversized_declarations_block_revisions.py` | LOSS-6 | Covered by `Quota.OversizedDeclarationsCountAsUndeclaredAndStopNoRevision` |
@@ -293,7 +293,7 @@ A program checked that each named test exists.
 | `history/take_runs_past_song_end.py` | WRONG-17 | Ported to `test_song_end.py::test_nothing_past_the_end_is_saved_after_a_seek_to_the_last_frames`, `test_song_end.py::test_nothing_past_the_end_is_saved_while_etcd_delays_the_stop` |
 | `mixer/previous_client_saves_talk_after_song.py` | WRONG-17 | Withdrawn: needs a program of f00763d or 0.1.0 |
 | `mixer/song_end_missed_without_etcd.py` | WRONG-17 | Ported to `test_song_end.py::test_nothing_past_the_end_is_saved_while_etcd_delays_the_stop` |
-| `mixer/delayed_rejoin_rewinds_room_clock.py` | WRONG-18 | Covered by `RecoveredClockTest.NoSingleWrongValueMovesTheClock` |
+| `mixer/delayed_rejoin_rewinds_room_clock.py` | WRONG-18 | Covered by `RecoveredClockTest.StaleOrFalseEstimateIsRefusedAndADelayedOneIsCorrected` |
 | `api/feed_gap_after_history_copy.py` | WRONG-19 | Covered by `EventFeedTest.IndexerThatMissedRevisionsServesTheirEvents`, `StoredEventsTest.RandomFaultsLoseNoEventAndRestoreNoErasedUser` |
 | `platform/restarted_indexer_copies_incomplete_events.py` | WRONG-19 | Covered by `EventFeedTest.IndexerThatMissedRevisionsServesTheirEvents`, `StoredEventsTest.RandomFaultsLoseNoEventAndRestoreNoErasedUser` |
 | `api/cursor_accepted_after_etcd_loss.py` | WRONG-20 | Covered by `EventFeedTest.CursorAndEventsOfALostEtcdAreNotServed` |
@@ -393,14 +393,14 @@ A program checked that each named test exists.
 | `history/removal_undone_after_read.py` | WRONG-97 | Covered by `Removal.ChangeOnOneReplicaStaysOnceAReadHasShownIt` |
 | `client/mkvmerge_copy_of_adts_early.py` | WRONG-98 | Ported to `test_mkvmerge_copies.py::test_copy_is_mixed_at_its_song_position` |
 | `history/erased_user_returns_with_detached_events.py` | WRONG-99 | Covered by `StoredEventsTest.ErasureRemovesOnlyThatUserIdFromEtcdAndFromEveryFeed`, `StoredEventsTest.RandomFaultsLoseNoEventAndRestoreNoErasedUser` |
-| `history/rewound_room_refuses_spooled_frames.py` | WRONG-101 | Covered by `WallClockTest.OneMixersWrongClockDoesNotMoveARecoveredRoom` |
-| `history/wrong_mixer_clock_moves_recovered_room.py` | WRONG-101 | Covered by `WallClockTest.OneMixersWrongClockDoesNotMoveARecoveredRoom` |
+| `history/rewound_room_refuses_spooled_frames.py` | WRONG-101 | Covered by `WallClockTest.InterruptedTakePermitsEveryFrameOfARunThatIsThenReplaced` |
+| `history/wrong_mixer_clock_moves_recovered_room.py` | WRONG-101 | Covered by `RecoveredClockTest.NoSetOfWrongWallClocksMovesAMembersClock` |
 | `history/wrong_id_damages_intact_disk.py` | WRONG-102 | Withdrawn: a restart beside a dead store needs no operator (S14) |
 | `operator/peer_backup_undetected.py` | WRONG-102 | Ported to `test_outdated_stores.py::test_restored_backup_hides_no_write` |
 | `client/expired_ticket_never_ends_session.py` | WRONG-103 | Covered by `CoordinatorPoolTest.OneCoordinatorAloneDoesNotRejectATicket` |
 | `client/join_refused_by_one_coordinator_clock.py` | WRONG-103 | Covered by `CoordinatorPoolTest.OneCoordinatorAloneDoesNotRejectATicket` |
 | `api/open_take_frames_not_found.py` | WRONG-104 | Covered by `TakeApiTest.OneSingersFramesTellAnOpenTakeFromAnUnknownOne` |
-| `history/stale_peer_clocks_date_room.py` | WRONG-108 | Covered by `WallClockTest.PeerReadingsFromBeforeAClockStepDoNotDateARoom` |
+| `history/stale_peer_clocks_date_room.py` | WRONG-108 | Covered by `RecoveredClockTest.NoSetOfWrongWallClocksMovesAMembersClock` |
 | `blocked_udp.py` | - | Ported to `test_network_faults.py::test_singer_without_udp_records_a_complete_take_through_a_tunnel` |
 | `click_at_mute.py` | - | Covered by `DeviceTest.MutingAndUnmutingTheMicrophoneFollowARamp`, `MixEngineTest.UnmutingAndGainChangesFollowARamp` |
 | `gap_limit_exemption.toml` | - | Covered by `PlantedBug.HarmlessFaultOnEveryMixerLeavesTheGapLimitInForce` |

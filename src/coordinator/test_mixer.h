@@ -6,6 +6,7 @@
 #include "cluster/relay.h"
 #include "cluster/test_node.h"
 #include "coordinator/rooms/room_index.h"
+#include "mixer/recovered_clock.h"
 #include "protocol/mixer_rpc.pb.h"
 #include "protocol/room_state.h"
 
@@ -66,12 +67,17 @@ class TestMixer : public TestNode {
     if (request.lost_epoch() != 0 && request.lost_epoch() != epoch) {
       co_return Error{ErrorCode::kConflict, "the epoch has changed"};
     }
+    const auto clock =
+        mixer::recover_room_clock(room->record, request, node.process.get_wall_time());
+    if (!clock) co_return clock.error();
     recovered_room_time = Duration(request.room_time_ns());
+    clock_fallback = request.clock_fallback();
     const cluster::Transaction no_claims;
     co_return co_await claim_room(*room, no_claims);
   }
 
   uint32_t seat_capacity;
+  pb::ClockFallback clock_fallback = pb::CLOCK_FALLBACK_NONE;
   uint64_t takeover_count = 0;
   std::vector<uint32_t> unusable_groups;
   size_t load_request_count = 0;

@@ -330,7 +330,6 @@ class MixerNode final : public Mixer, private store::CaptureAuthority {
     pb::PeerStatus status;
     status.set_seat_limit(peers_.get_seat_limit());
     status.set_load_share(peers_.compute_load_share());
-    status.set_wall_time_unix_ms(to_unix_ms(environment_.scheduler.get_wall_time()));
     status.set_is_draining(context_.is_draining);
     for (const ThreadHandle& thread : threads_) {
       if (thread.is_hung()) continue;

@@ -1,40 +1,78 @@
 #include "mixer/recovered_clock.h"
 
 #include <algorithm>
+#include <optional>
+
+#include "protocol/room_state.h"
 
 namespace cuckoo::mixer {
 namespace {
 
 /// Keeps a wrong clock or a very long outage from overflowing the room's ticks.
 constexpr Duration kMaxClockAdvance = 30 * 24h;
+/// An estimate that no wall clock matches within this time is stale or false, or they are wrong.
+constexpr Duration kMaxRequestDelay = 2s;
 
-Tick get_last_event_tick(const pb::RoomRecord& record) {
-  return record.recent_events().empty() ? 0 : record.recent_events().rbegin()->tick();
+/// Returns a room time that has certainly passed.
+RoomTime get_min_room_time(const pb::RoomRecord& record) {
+  const Tick event_tick =
+      record.recent_events().empty() ? 0 : record.recent_events().rbegin()->tick();
+  return std::max({RoomTime(kInitialRoomTime), get_tick_start(event_tick),
+                   get_tick_start(record.state().segments().rbegin()->start_tick()) - 1s});
+}
+
+/// Returns the room times by the mixers' and the coordinators' wall clocks, the lower first.
+std::pair<RoomTime, RoomTime> read_wall_clocks(const pb::RoomRecord& record,
+                                               const pb::RecoverRoomRequest& request,
+                                               WallTime now) {
+  const RoomTime mixer_time(now - WallTime(record.clock_origin_unix_ms() * 1ms));
+  if (request.coordinator_unix_ms() == 0) return {mixer_time, mixer_time};
+  const int64_t origin_ms = record.coordinator_clock_origin_unix_ms() != 0
+                                ? record.coordinator_clock_origin_unix_ms()
+                                : record.clock_origin_unix_ms();
+  return std::minmax({mixer_time, RoomTime((request.coordinator_unix_ms() - origin_ms) * 1ms)});
+}
+
+/// The estimate lacks its request's delay, which a wall clock that confirms it corrects.
+std::optional<RoomTime> confirm_member_time(const pb::RecoverRoomRequest& request,
+                                            std::pair<RoomTime, RoomTime> wall_times) {
+  if (request.room_time_ns() <= 0) return std::nullopt;
+  const RoomTime estimate{Duration(request.room_time_ns())};
+  const auto get_error = [&](RoomTime time) { return std::chrono::abs(time - estimate); };
+  const RoomTime nearest = std::ranges::min(wall_times.first, wall_times.second, {}, get_error);
+  if (get_error(nearest) <= kMaxRequestDelay)
+    return std::clamp(estimate, wall_times.first, wall_times.second);
+  return std::nullopt;
 }
 
 }  // namespace
 
-RoomTime recover_room_time(pb::RoomRecord& record, const pb::RecoverRoomRequest& request,
-                           WallTime now) {
-  const int64_t origin_ms = record.clock_origin_unix_ms();
-  const int64_t coordinator_origin_ms = record.coordinator_clock_origin_unix_ms() != 0
-                                            ? record.coordinator_clock_origin_unix_ms()
-                                            : origin_ms;
-  Duration age = now - WallTime(origin_ms * 1ms);
-  if (request.room_time_ns() > 0 && request.coordinator_unix_ms() != 0) {
-    const Duration coordinator_age = (request.coordinator_unix_ms() - coordinator_origin_ms) * 1ms;
-    age = std::clamp(Duration(request.room_time_ns()), std::min(age, coordinator_age),
-                     std::max(age, coordinator_age));
-  }
-  const RoomTime min_time =
-      std::max({RoomTime(kInitialRoomTime), get_tick_start(get_last_event_tick(record)),
-                get_tick_start(record.state().segments().rbegin()->start_tick()) - 1s});
+Result<RecoveredClock> recover_room_clock(pb::RoomRecord& record,
+                                          const pb::RecoverRoomRequest& request, WallTime now) {
+  const RoomTime min_time = get_min_room_time(record);
   const RoomTime max_time = min_time + kMaxClockAdvance;
-  if (const int64_t skipped_ms = (RoomTime(age) - max_time) / 1ms; skipped_ms > 0) {
-    record.set_clock_origin_unix_ms(origin_ms + skipped_ms);
-    record.set_coordinator_clock_origin_unix_ms(coordinator_origin_ms + skipped_ms);
+  const auto wall_times = read_wall_clocks(record, request, now);
+  RecoveredClock clock;
+  if (const std::optional<RoomTime> member_time = confirm_member_time(request, wall_times)) {
+    clock.room_time = std::clamp(*member_time, min_time, max_time);
+  } else {
+    const bool is_playing = record.state().playback() == pb::PLAYBACK_PLAYING;
+    clock.interrupts_song = is_playing && request.clock_fallback() != pb::CLOCK_FALLBACK_SONG_ENDED;
+    if (clock.interrupts_song && request.clock_fallback() != pb::CLOCK_FALLBACK_INTERRUPT_SONG) {
+      return Error{ErrorCode::kInvalidArgument,
+                   "the song is playing, and room_time_ns is absent or matches no wall clock"};
+    }
+    // Members wait for a clock that has gone back, so the highest reading is the safest.
+    const RoomTime highest_time =
+        std::max(wall_times.second, RoomTime(Duration(request.room_time_ns())));
+    clock.room_time = std::clamp(highest_time, min_time, max_time) +
+                      protocol::kMaxFrameIndex * kFrameDuration + 1s;
   }
-  return std::clamp(RoomTime(age), min_time, max_time);
+  const Duration age = clock.room_time.time_since_epoch();
+  record.set_clock_origin_unix_ms(to_unix_ms(now - age));
+  record.set_coordinator_clock_origin_unix_ms(
+      request.coordinator_unix_ms() != 0 ? request.coordinator_unix_ms() - age / 1ms : 0);
+  return clock;
 }
 
 }  // namespace cuckoo::mixer

@@ -1,19 +1,27 @@
 #pragma once
 
 #include "base/frame.h"
+#include "base/result.h"
 #include "protocol/mixer_rpc.pb.h"
 
-// The clock of a room that has lost all its mixers.
+// The clock of a room that has lost all its mixers. Only its members have kept that clock.
 
 namespace cuckoo::mixer {
 
 /// Room clocks start here, so that leads and negative deadlines never reach below zero.
 inline constexpr Duration kInitialRoomTime = 10s;
 
-/// Returns the room time at `now`. This mixer's or the coordinator's wall clock may have jumped,
-/// and the member's estimate may be stale or false, so it is the median of the three. Moves the
-/// clock origins of `record` by the part of a long outage that the room clock leaves out.
-RoomTime recover_room_time(pb::RoomRecord& record, const pb::RecoverRoomRequest& request,
-                           WallTime now);
+struct RecoveredClock {
+  RoomTime room_time;
+  /// The clock has skipped the rest of a song that members may still be singing.
+  bool interrupts_song = false;
+};
+
+/// Continues the member's clock in `request`, if a wall clock confirms it. Without one, the clock
+/// skips the longest song, so that no later event is dated before a frame that has been captured.
+/// Fails with kInvalidArgument if that would skip a playing song without a `clock_fallback`.
+/// Otherwise sets the clock origins of `record`.
+Result<RecoveredClock> recover_room_clock(pb::RoomRecord& record,
+                                          const pb::RecoverRoomRequest& request, WallTime now);
 
 }  // namespace cuckoo::mixer

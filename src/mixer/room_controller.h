@@ -30,6 +30,8 @@ class RoomController final : public RoomLog::Owner,
     member_lease_end_ = get_room_time() + protocol::kMemberLeaseDuration;
     timeouts_.record_recovery(log_->get_record());
   }
+  /// The recovered room's clock has skipped the rest of the song.
+  void interrupt_song() { timeouts_.interrupt_take(get_state().take_number()); }
   /// Reserves no seats, and refuses joins, until the thread has seats for a member who joins.
   void defer_seats() { are_seats_deferred_ = true; }
   /// Starts with `epoch`, provided that the record's revision is still `revision` (0: absent).

@@ -107,7 +107,7 @@ Future<Result<pb::RoomState>> RoomTable::create_room(pb::CreateRoomRequest reque
       (context_.environment.scheduler.now().time_since_epoch() + next_phase_) % kFrameDuration;
   pb::RoomRecord record =
       make_room_record(request.room_id(), request.settings(), placement,
-                       context_.peers.estimate_wall_time(request.coordinator_unix_ms()) - room_age);
+                       context_.environment.scheduler.get_wall_time() - room_age);
   if (request.coordinator_unix_ms() != 0)
     record.set_coordinator_clock_origin_unix_ms(request.coordinator_unix_ms() - room_age / 1ms);
   const auto room = add_room(thread_index, record, RoomTime(room_age));
@@ -139,15 +139,17 @@ Future<Result<pb::RoomState>> RoomTable::recover_room(pb::RecoverRoomRequest req
   }
   const pb::RoomState& state = record.state();
 
-  const RoomTime room_time = recover_room_time(
-      record, request, context_.peers.estimate_wall_time(request.coordinator_unix_ms()));
+  const Result<RecoveredClock> clock =
+      recover_room_clock(record, request, context_.environment.scheduler.get_wall_time());
+  if (!clock) co_return clock.error();
   auto thread_index =
       context_.planner.choose_recovery_thread(protocol::get_seat_price(state.settings()));
   const bool defers_seats = !thread_index && request.may_defer_seats();
   if (defers_seats) thread_index = context_.planner.find_least_loaded_thread();
-  const auto room = add_room(thread_index, record, room_time);
+  const auto room = add_room(thread_index, record, clock->room_time);
   if (!room) co_return room.error();
   (*room)->await_member_leases();
+  if (clock->interrupts_song) (*room)->interrupt_song();
   if (defers_seats) (*room)->defer_seats();
   auto start = (*room)->start_as_primary(
       protocol::make_next_epoch(state.placement().epoch(),

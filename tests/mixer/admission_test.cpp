@@ -110,9 +110,7 @@ constexpr RoomId kLastRoom = MixerCluster::kThreadSeatLimit / 4 + 1;
 /// Replaces all five mixers by one, which takes kLastRoom without its seats.
 void defer_last_room(MixerCluster& cluster, bool has_singer = false) {
   const auto recover_room = [&](RoomId room_id, size_t index, bool may_defer_seats) {
-    pb::RecoverRoomRequest request;
-    request.set_room_id(room_id);
-    request.set_lost_epoch(cluster.read_record(room_id).state().placement().epoch());
+    pb::RecoverRoomRequest request = cluster.make_recovery_request(room_id);
     request.set_may_defer_seats(may_defer_seats);
     return call_mixer<pb::RoomState>(cluster, index, request);
   };

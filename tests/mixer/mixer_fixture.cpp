@@ -265,6 +265,16 @@ pb::RoomRecord MixerCluster::read_record(RoomId room_id) {
   return record;
 }
 
+pb::RecoverRoomRequest MixerCluster::make_recovery_request(RoomId room_id) {
+  const pb::RoomRecord record = read_record(room_id);
+  const WallTime clock_origin(record.clock_origin_unix_ms() * 1ms);
+  pb::RecoverRoomRequest request;
+  request.set_room_id(room_id);
+  request.set_lost_epoch(record.state().placement().epoch());
+  request.set_room_time_ns(Duration(backend_.process.get_wall_time() - clock_origin).count());
+  return request;
+}
+
 MixerHost& MixerCluster::get_placed_mixer(RoomId room_id, int rank) {
   const std::string node_id = read_record(room_id).state().placement().mixers().at(rank).node_id();
   return *std::ranges::find(mixers, node_id,

@@ -121,6 +121,8 @@ class MixerCluster {
   Result<pb::RoomEvent> apply_command(RoomId room_id, const pb::Command& command);
   /// Empty if the room does not exist.
   pb::RoomRecord read_record(RoomId room_id);
+  /// As for a member's rejoin. The backend's wall clock stands in for that member's estimate.
+  pb::RecoverRoomRequest make_recovery_request(RoomId room_id);
   /// Rank 0 is the primary.
   MixerHost& get_placed_mixer(RoomId room_id, int rank);
 

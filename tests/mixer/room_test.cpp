@@ -94,8 +94,7 @@ class SingingRoom : public testing::Test {
 
   Result<pb::RoomState> recover_room(const std::string& node_id,
                                      const pb::Placement& lost_placement) {
-    pb::RecoverRoomRequest request;
-    request.set_room_id(kRoom);
+    pb::RecoverRoomRequest request = cluster.make_recovery_request(kRoom);
     request.set_lost_epoch(lost_placement.epoch());
     return cluster.simulation.world.wait_for(
         cluster.get_backend().transport.call<pb::RoomState>(node_id, request, 1s));

@@ -34,13 +34,11 @@ class TakeEndTest : public testing::Test {
 
   /// Kills the room's mixers, and places the room on the remaining one after `outage`.
   void recover_room_after(Duration outage) {
-    pb::RecoverRoomRequest request;
-    request.set_room_id(kRoom);
-    request.set_lost_epoch(cluster.read_record(kRoom).state().placement().epoch());
     std::vector<MixerHost*> hosts;
     for (const int rank : {0, 1, 2}) hosts.push_back(&cluster.get_placed_mixer(kRoom, rank));
     for (MixerHost* host : hosts) host->node.process.kill();
     cluster.run_for(outage);
+    const pb::RecoverRoomRequest request = cluster.make_recovery_request(kRoom);
     for (MixerHost& host : cluster.mixers) {
       if (std::ranges::count(hosts, &host) != 0) continue;
       ASSERT_TRUE(

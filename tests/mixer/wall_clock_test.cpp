@@ -1,78 +1,66 @@
-// The clock of a room that is placed again without a member's estimate.
-#include <gtest/gtest-spi.h>
+// A room that is placed again without a member's clock, by a mixer whose wall clock is wrong.
 #include <gtest/gtest.h>
 
-#include "mixer/recovered_clock.h"
+#include "protocol/capture_permit.h"
 #include "tests/mixer/mixer_fixture.h"
 
 namespace cuckoo::test {
 namespace {
 
-/// Creates a room on mixer 0, replaces all mixers, and recovers the room on mixer `mixer_count`.
-/// `prepare_creation` runs just before the creation. Returns the absolute error of the room's
-/// clock, in milliseconds.
-int64_t measure_clock_error_ms(size_t mixer_count, size_t wrong_index, Duration wall_clock_error,
-                               const std::function<void(MixerCluster&)>& prepare_creation = {}) {
-  constexpr RoomId kRoomId = 1;
-  MixerCluster cluster(0);
-  simulator::Node& backend = cluster.get_backend();
-  const auto replace_mixers = [&] {
+class WallClockTest : public testing::TestWithParam<Duration> {
+ protected:
+  static constexpr RoomId kRoom = 1;
+
+  void SetUp() override {
+    ASSERT_TRUE(cluster.create_room(kRoom, 2));
+    singer = &cluster.add_singer(kRoom, "first");
+    pb::Command command = make_command(pb::COMMAND_SET_SONG);
+    command.mutable_song()->set_frame_count(4min / kFrameDuration);
+    ASSERT_TRUE(cluster.apply_command(kRoom, command));
+    ASSERT_TRUE(cluster.apply_command(kRoom, make_command(pb::COMMAND_PLAY)));
+    cluster.run_for(3s);
     for (MixerHost& host : cluster.mixers) host.node.process.kill();
-    for (size_t count = 0; count < mixer_count; ++count) {
-      const size_t index = cluster.mixers.size();
-      MixerHost& host = cluster.mixers.emplace_back(cluster, "mixer-" + std::to_string(index));
-      if (index == wrong_index) host.node.process.jump_wall_clock(wall_clock_error);
-    }
+    cluster.mixers.emplace_back(cluster, "mixer-4").node.process.jump_wall_clock(GetParam());
     cluster.run_for(30s);
-  };
-  const auto place_room = [&](size_t index, auto request) {
-    request.set_room_id(kRoomId);
-    request.set_coordinator_unix_ms(to_unix_ms(backend.process.get_wall_time()));
-    EXPECT_TRUE(cluster.simulation.world.wait_for(backend.transport.call<pb::RoomState>(
-        cluster.mixers[index].node.process.get_host(), request, 1s)));
-  };
-  replace_mixers();
-  if (prepare_creation) prepare_creation(cluster);
-  const Time clock_origin = backend.process.now() - mixer::kInitialRoomTime;
-  pb::CreateRoomRequest creation;
-  creation.mutable_settings()->set_seat_count(2);
-  place_room(0, creation);
-  replace_mixers();
-  pb::RecoverRoomRequest recovery;
-  recovery.set_lost_epoch(cluster.read_record(kRoomId).state().placement().epoch());
-  place_room(mixer_count, recovery);
-  const Tick claim_tick = cluster.read_record(kRoomId).recent_events().rbegin()->tick();
-  return std::chrono::abs(get_tick_start(claim_tick) -
-                          RoomTime(backend.process.now() - clock_origin)) /
-         1ms;
-}
-
-TEST(WallClockTest, OneMixersWrongClockDoesNotMoveARecoveredRoom) {
-  for (const size_t mixer_count : {2, 3}) {
-    for (size_t wrong_index = 0; wrong_index < 2 * mixer_count; ++wrong_index) {
-      for (const Duration error : {20s, -600s}) {
-        EXPECT_LT(measure_clock_error_ms(mixer_count, wrong_index, error), 200)
-            << mixer_count << " mixers, wrong_index " << wrong_index;
-      }
-    }
+    singer->node.process.kill();
   }
-}
 
-TEST(WallClockTest, PeerReadingsFromBeforeAClockStepDoNotDateARoom) {
-  for (const Duration step : {1h, -1h}) {
-    const auto correct_all_clocks = [step](MixerCluster& cluster) {
-      for (MixerHost& host : cluster.mixers) host.node.process.jump_wall_clock(-step);
-      cluster.run_for(10s);
-      for (MixerHost& host : cluster.mixers) host.node.process.jump_wall_clock(step);
-    };
-    EXPECT_LT(measure_clock_error_ms(3, 0, 0s, correct_all_clocks), 200);
+  Result<pb::RoomState> recover_room(pb::ClockFallback fallback) {
+    pb::RecoverRoomRequest request = cluster.make_recovery_request(kRoom);
+    request.clear_room_time_ns();
+    request.set_clock_fallback(fallback);
+    return cluster.simulation.world.wait_for(
+        cluster.get_backend().transport.call<pb::RoomState>("mixer-4", request, 1s));
   }
+
+  MixerCluster cluster;
+  TestSinger* singer = nullptr;
+};
+
+TEST_P(WallClockTest, SongIsNotContinued) {
+  EXPECT_TRUE(recover_room(pb::CLOCK_FALLBACK_NONE).has_error(ErrorCode::kInvalidArgument));
 }
 
-TEST(WallClockTest, ExpectedFailureWrong101MixerWithoutPeers) {
-  const int64_t error_ms = measure_clock_error_ms(1, 0, 20s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(error_ms, 200) << "WRONG-101", "WRONG-101");
+TEST_P(WallClockTest, InterruptedTakePermitsEveryFrameOfARunThatIsThenReplaced) {
+  ASSERT_TRUE(recover_room(pb::CLOCK_FALLBACK_INTERRUPT_SONG));
+  cluster.add_singer(kRoom, "first");
+  cluster.run_for(30s);
+  const pb::TakeDescription& take = cluster.sealed_takes.at(0);
+  EXPECT_TRUE(take.is_interrupted());
+  const protocol::CapturePermit permit(take, take.participants(0),
+                                       singer->session->get_member().instance_id());
+  const Stamp last_stamp = *singer->recorded_stamps.rbegin();
+  EXPECT_GT(last_stamp.frame_index, 30s / kFrameDuration);
+  EXPECT_TRUE(permit.allows_tick(*permit.find_capture_tick(last_stamp)));
 }
+
+TEST_P(WallClockTest, TakeOfASongThatHasEndedIsNotInterrupted) {
+  ASSERT_TRUE(recover_room(pb::CLOCK_FALLBACK_SONG_ENDED));
+  cluster.run_for(30s);
+  EXPECT_FALSE(cluster.sealed_takes.at(0).is_interrupted());
+}
+
+INSTANTIATE_TEST_SUITE_P(Errors, WallClockTest, testing::Values(-20s, 0s, 600s));
 
 }  // namespace
 }  // namespace cuckoo::test

@@ -160,6 +160,9 @@ void RoomIndex::apply_change(const cluster::WatchEvent& change, bool is_listing)
   entry->position = cluster::get_feed_position(state);
   entry->primary_id = state.placement().mixers(0).id();
   entry->primary_node_id = state.placement().mixers(0).node_id();
+  entry->changed_at = environment_.scheduler.now();
+  const auto& events = changed_record_.recent_events();
+  entry->last_event_tick = events.empty() ? 0 : events.rbegin()->tick();
   entry->confirmed_at = is_listing ? Time::min() : environment_.scheduler.now();
   entry->lost_since.reset();
 }

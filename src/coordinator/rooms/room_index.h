@@ -3,6 +3,7 @@
 #include <map>
 #include <optional>
 
+#include "base/frame.h"
 #include "base/ids.h"
 #include "cluster/feed_events.h"
 #include "cluster/prefix_mirror.h"
@@ -38,6 +39,9 @@ class RoomIndex {
     cluster::FeedPosition position;
     uint32_t primary_id = 0;
     std::string primary_node_id;
+    /// When the index learned of `revision`, whose last event was decided at `last_event_tick`.
+    Time changed_at;
+    Tick last_event_tick = 0;
     /// When a mixer was last known to hold the room.
     Time confirmed_at = Time::min();
     /// Since when no mixer holds the room, as far as the sweep has seen.

@@ -54,7 +54,7 @@ Future<RoomRecovery::ProbeResult> RoomRecovery::probe_room(RoomId room_id, pb::P
 }
 
 Future<bool> RoomRecovery::recover_if_lost(VersionedRecord room, RoomTimeEstimate estimate,
-                                           bool may_defer_seats) {
+                                           std::optional<pb::ClockFallback> sweep_fallback) {
   const pb::RoomState& state = room.record.state();
   if (!recovering_rooms_.insert(state.room_id()).second) co_return false;
   bool is_recovered = false;
@@ -62,12 +62,19 @@ Future<bool> RoomRecovery::recover_if_lost(VersionedRecord room, RoomTimeEstimat
   const ProbeResult result = co_await probe;
   Result<pb::RecoverRoomRequest> request = Error{ErrorCode::kConflict, "the room is not lost"};
   if (result == ProbeResult::kLost) request = co_await prepare_recovery(room);
+  if (result == ProbeResult::kServed) clock_waits_.erase_wait(state.room_id());
   if (request) {
+    request->set_clock_fallback(sweep_fallback.value_or(
+        clock_waits_.choose_fallback(state, estimate, environment_.scheduler.now())));
     Result<pb::RoomState> recovered = co_await placer_.recover_room(state, estimate, *request);
-    if (may_defer_seats && recovered.has_error(ErrorCode::kNoCapacity)) {
+    if (sweep_fallback && !room.record.open_takes().empty() &&
+        recovered.has_error(ErrorCode::kNoCapacity)) {
       request->set_may_defer_seats(true);
       recovered = co_await placer_.recover_room(state, estimate, *request);
     }
+    if (recovered) clock_waits_.erase_wait(state.room_id());
+    if (recovered.has_error(ErrorCode::kInvalidArgument))
+      clock_waits_.record_refusal(state, environment_.scheduler.now());
     is_recovered = recovered && recovered->placement().epoch() != state.placement().epoch();
     if (is_recovered) {
       ++recovered_count_;
@@ -124,6 +131,7 @@ Future<Result<pb::RecoverRoomRequest>> RoomRecovery::prepare_recovery(VersionedR
 Detached RoomRecovery::sweep_rooms() {
   for (;;) {
     co_await environment_.scheduler.sleep_for(kSweepInterval);
+    clock_waits_.erase_expired_waits(environment_.scheduler.now());
     std::vector<RoomId> room_ids = select_rooms_to_probe();
     // Each coordinator has its own order, so they share the work.
     std::ranges::shuffle(room_ids, environment_.random);
@@ -175,10 +183,14 @@ Future<> RoomRecovery::sweep_room(RoomId room_id) {
       std::ignore = co_await prepare_recovery(room);
     }
   } else if (probe_time - *entry->lost_since >= kSweepDelay) {
+    const auto fallback =
+        choose_sweep_fallback(entry->parse_record().state(), entry->last_event_tick,
+                              probe_time - entry->changed_at, probe_time - *entry->lost_since);
+    if (!fallback) co_return Unit();
     const auto room = co_await read_room_record(environment_.key_value_store, room_id);
     const RoomTimeEstimate unknown_time;
     if (room && room->revision == revision) {
-      co_await recover_if_lost(*room, unknown_time, !room->record.open_takes().empty());
+      co_await recover_if_lost(*room, unknown_time, fallback);
     }
   }
   co_return Unit();

@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "coordinator/rooms/clock_fallback.h"
 #include "coordinator/rooms/restored_rooms.h"
 #include "coordinator/rooms/room_index.h"
 #include "coordinator/rooms/room_placer.h"
@@ -11,7 +12,7 @@ namespace cuckoo::coordinator {
 
 /// Places a room again when it is lost: each of its mixers is gone or does not know it. A member's
 /// join does this at once. A sweep does it a few seconds later for rooms that nobody returns to,
-/// so that their takes finish.
+/// so that their takes finish. A playing song first waits for a member's clock.
 class RoomRecovery {
  public:
   RoomRecovery(Environment environment, const cluster::NodeDirectory& directory,
@@ -19,9 +20,11 @@ class RoomRecovery {
                store::StoreClient& store);
 
   /// Returns true if the room was lost and has a new primary. `room` must be fresh from etcd.
-  /// With `may_defer_seats`, the room is placed even if no mixer has its seats.
+  /// The sweep passes `sweep_fallback`, and places an open take even if no mixer has its seats.
   Future<bool> recover_if_lost(VersionedRecord room, RoomTimeEstimate estimate,
-                               bool may_defer_seats = false);
+                               std::optional<pb::ClockFallback> sweep_fallback = {});
+  /// True if the last attempt to place the room failed for lack of a member's clock.
+  [[nodiscard]] bool awaits_clock(RoomId room_id) const { return clock_waits_.has_wait(room_id); }
 
   [[nodiscard]] uint64_t get_recovered_count() const { return recovered_count_; }
 
@@ -47,6 +50,7 @@ class RoomRecovery {
   store::StoreClient& store_;
   RestoredRooms restored_rooms_;
   std::set<RoomId> recovering_rooms_;
+  ClockWaits clock_waits_;
   size_t running_sweep_count_ = 0;
   uint64_t recovered_count_ = 0;
 };

@@ -24,7 +24,7 @@ constexpr Duration kTakeoverWaitAge = 100ms;
 template <typename Request, typename Response>
 class RoomRouter::Delivery : public std::enable_shared_from_this<Delivery<Request, Response>> {
  public:
-  /// The room is recovered, if it is lost, only if `estimate` is set.
+  /// A lost room is recovered if `estimate` is set, or for a command while its song is playing.
   Delivery(RoomRouter& router, RoomId room_id, Request request, Duration timeout,
            std::optional<RoomTimeEstimate> estimate = {})
       : router_(router),
@@ -49,6 +49,8 @@ class RoomRouter::Delivery : public std::enable_shared_from_this<Delivery<Reques
   void retry_delivery() {
     if (is_finished_) return;
     const Time now = environment_.scheduler.now();
+    if (now >= deadline_ && is_primary_lost_ && router_.recovery_.awaits_clock(room_id_))
+      error_.message = "the room lost its mixers in a song, and waits for a member's clock";
     if (now >= deadline_) return fail_delivery(error_);
     if (!awaits_takeover_ && now >= takeover_wait_time_ &&
         router_.takeover_wait_limit_.try_consume(now)) {
@@ -105,8 +107,12 @@ class RoomRouter::Delivery : public std::enable_shared_from_this<Delivery<Reques
       for (const pb::MixerEndpoint& endpoint : room->record.state().placement().mixers()) {
         if (awaits_takeover_ && endpoint.id() != primary_.id()) await_takeover(owner, endpoint);
       }
-      if (estimate_ && is_primary_lost_) {
-        co_await router_.recovery_.recover_if_lost(*room, *estimate_);
+      // The sweep would wait for the song's end.
+      const bool is_command_to_song = std::is_same_v<Request, pb::RoomCommandRequest> &&
+                                      room->record.state().playback() == pb::PLAYBACK_PLAYING;
+      if ((estimate_ || is_command_to_song) && is_primary_lost_) {
+        const RoomTimeEstimate estimate = estimate_.value_or(RoomTimeEstimate());
+        co_await router_.recovery_.recover_if_lost(*room, estimate);
       }
       send_attempt(primary_);
     } else if (room.has_error(ErrorCode::kNotFound) && pending_attempts_.empty()) {

@@ -178,5 +178,57 @@ TEST_F(RoomRouterTest, StatusOfAReplacedPrimaryIsNotShown) {
   EXPECT_EQ(call_api("GET", "/v1/rooms/" + format_room_id(room_id)).status, 503);
 }
 
+/// No wall clock confirms an estimate, because the record's clock origin is 0.
+class LostSongTest : public RoomRouterTest {
+ protected:
+  void lose_playing_room(Duration song_duration) {
+    simulator::KeySpace& key_space = simulation.etcd.get_key_space();
+    const std::string key = cluster::get_room_key(room_id);
+    pb::RoomRecord record;
+    ASSERT_TRUE(record.ParseFromString(key_space.get_entry(key).value));
+    record.mutable_state()->set_playback(pb::PLAYBACK_PLAYING);
+    record.mutable_state()->mutable_song()->set_frame_count(song_duration / kFrameDuration);
+    ASSERT_TRUE(key_space.commit({.puts = {{key, record.SerializeAsString()}}}));
+    get_primary().node.process.kill();
+  }
+
+  bool wait_for_recovery(Duration timeout) {
+    return world.run_until([&] { return is_recovered(); }, timeout);
+  }
+};
+
+TEST_F(LostSongTest, SweepWaitsUntilTheSongHasEnded) {
+  lose_playing_room(100s);
+  EXPECT_FALSE(wait_for_recovery(100s));
+  EXPECT_TRUE(wait_for_recovery(2s));
+  EXPECT_EQ(get_other_mixer().clock_fallback, pb::CLOCK_FALLBACK_SONG_ENDED);
+}
+
+TEST_F(LostSongTest, SweepInterruptsASongWithoutALength) {
+  lose_playing_room({});
+  EXPECT_FALSE(wait_for_recovery(30s));
+  EXPECT_TRUE(wait_for_recovery(8s));
+  EXPECT_EQ(get_other_mixer().clock_fallback, pb::CLOCK_FALLBACK_INTERRUPT_SONG);
+}
+
+TEST_F(LostSongTest, CommandInterruptsTheSongOnlyAfterMembersHadTimeToReturn) {
+  lose_playing_room(100s);
+  world.run_for(6s);
+  const std::string target = "/v1/rooms/" + format_room_id(room_id) + "/commands";
+  EXPECT_THAT(call_api("POST", target, R"({"kind": "stop"})").body,
+              testing::HasSubstr("waits for a member's clock"));
+  EXPECT_FALSE(wait_for_recovery(10s));
+  EXPECT_EQ(call_api("POST", target, R"({"kind": "stop"})").status, 200);
+  EXPECT_EQ(get_other_mixer().clock_fallback, pb::CLOCK_FALLBACK_INTERRUPT_SONG);
+}
+
+TEST_F(LostSongTest, UnconfirmedEstimateNeitherMovesNorInterruptsTheSong) {
+  lose_playing_room(100s);
+  for (const Time start_time = world.get_true_time(); world.get_true_time() < start_time + 90s;)
+    ASSERT_FALSE(join_room(50s + (world.get_true_time() - start_time)));
+  EXPECT_TRUE(wait_for_recovery(12s));
+  EXPECT_EQ(get_other_mixer().clock_fallback, pb::CLOCK_FALLBACK_SONG_ENDED);
+}
+
 }  // namespace
 }  // namespace cuckoo::coordinator

@@ -53,6 +53,7 @@ void RoomTimeouts::record_observation(const pb::RoomRecord& record, const RoomSn
     const bool continues_take = seat.join_sequence <= abandoned_take_.sequence ||
                                 seat.saving_take_number == abandoned_take_.number;
     if (seat.is_connected() && continues_take &&
+        abandoned_take_.number != interrupted_take_number_ &&
         record.state().take_number() == abandoned_take_.number)
       abandoned_take_ = {};
   }
@@ -177,7 +178,8 @@ std::optional<pb::RoomEvent> RoomTimeouts::get_due_stop(const pb::RoomRecord& re
   const pb::TakeDescription* take = find_open_take(record, state.take_number());
   if (take == nullptr) return std::nullopt;
   pb::RoomEvent event = make_mixer_event(pb::COMMAND_STOP);
-  event.mutable_command()->set_flag(take->number() == abandoned_take_.number);
+  event.mutable_command()->set_flag(take->number() == abandoned_take_.number ||
+                                    take->number() == interrupted_take_number_);
   if (current_tick > take->segments(0).start_tick() + kMaxTakeTicks) return event;
   if (may_time_out() && idle_time_ >= timeouts_.abandoned_song &&
       !has_unobserved_activity(record) && !is_playing_to_end(state)) {

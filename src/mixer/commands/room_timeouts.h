@@ -28,6 +28,8 @@ class RoomTimeouts {
 
   /// The room had lost all its mixers, for an unknown time after the last event of `record`.
   void record_recovery(const pb::RoomRecord& record);
+  /// Marks the take as interrupted at its stop, whoever returns until then.
+  void interrupt_take(uint32_t take_number) { interrupted_take_number_ = take_number; }
   /// The member is reachable, and only the mixer's lack of seats keeps it from connecting.
   void record_refused_join(const pb::Member& member) {
     idle_time_ = seat_timers_.at(member.seat_index()).silence = {};
@@ -97,6 +99,7 @@ class RoomTimeouts {
   std::array<SeatTimer, kMaxSeats> seat_timers_;
   std::map<uint32_t, StoppedTake> stopped_takes_;
   AbandonedTake abandoned_take_;
+  uint32_t interrupted_take_number_ = 0;
 };
 
 }  // namespace cuckoo::mixer

@@ -15,8 +15,6 @@ constexpr size_t kMinPeersForTwoLosses = 5;
 constexpr Duration kPeerPollInterval = 500ms;
 constexpr size_t kIdlePollRounds = 6;
 constexpr size_t kMinPeerCount = 2;
-/// A peer's wall clock that is this close counts as equal to this mixer's.
-constexpr Duration kWallClockTolerance = 100ms;
 
 /// Returns the neighbours of ring position `index`, and distant positions if those are too few.
 std::set<size_t> choose_partners(size_t index, size_t ring_size, const auto& may_pair) {
@@ -133,7 +131,6 @@ Detached PeerSet::read_roster() {
 
 Detached PeerSet::poll_peer(pb::NodeRecord node) {
   const pb::PeerStatusRequest request;
-  const Time request_time = environment_.scheduler.now();
   auto status = co_await environment_.transport.call<pb::PeerStatus>(node.rpc_address(), request,
                                                                      kPeerPollInterval);
   const auto peer = peers_.find(node.id());
@@ -142,30 +139,7 @@ Detached PeerSet::poll_peer(pb::NodeRecord node) {
   if (!status) co_return;
   peer->second.seat_limit = status->seat_limit();
   peer->second.load_share = status->load_share();
-  peer->second.request_time = request_time;
-  peer->second.reply_time = environment_.scheduler.now();
-  peer->second.reply_wall_time = environment_.scheduler.get_wall_time();
   peer->second.status = std::move(*status);
-}
-
-WallTime PeerSet::estimate_wall_time(int64_t coordinator_unix_ms) const {
-  const Time now = environment_.scheduler.now();
-  const WallTime own_time = environment_.scheduler.get_wall_time();
-  std::vector times = {own_time};
-  for (const auto& [node_id, peer] : peers_) {
-    if (!peer.status) continue;
-    const Duration reply_age = now - peer.reply_time;
-    // If this mixer's wall clock has stepped since the reply, so may the peer's.
-    if (std::chrono::abs(peer.reply_wall_time + reply_age - own_time) > kWallClockTolerance)
-      continue;
-    const WallTime peer_time = WallTime(peer.status->wall_time_unix_ms() * 1ms) + reply_age;
-    const Duration tolerance = kWallClockTolerance + (peer.reply_time - peer.request_time);
-    times.push_back(std::chrono::abs(peer_time - own_time) > tolerance ? peer_time : own_time);
-  }
-  std::ranges::sort(times);
-  const WallTime tie_breaker =
-      coordinator_unix_ms != 0 ? WallTime(coordinator_unix_ms * 1ms) : own_time;
-  return std::clamp(tie_breaker, times[(times.size() - 1) / 2], times[times.size() / 2]);
 }
 
 double PeerSet::compute_load_share() const {

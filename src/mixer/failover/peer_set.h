@@ -21,11 +21,6 @@ class PeerSet {
     /// From the last answer; 0 before the first.
     uint32_t seat_limit = 0;
     double load_share = 0;
-    /// `status` was written between these times.
-    Time request_time;
-    Time reply_time;
-    /// This mixer's wall time at `reply_time`.
-    WallTime reply_wall_time;
   };
 
   /// `seat_limit` is the sum over all mix threads.
@@ -48,8 +43,6 @@ class PeerSet {
   [[nodiscard]] bool is_only_mixer() const { return is_only_mixer_ && peers_.empty(); }
   /// True if this mixer reaches neither etcd nor half of its peers, unlike in an outage of etcd.
   [[nodiscard]] bool is_isolated() const;
-  /// The median of this mixer's and its peers' wall clocks. `coordinator_unix_ms` breaks a tie.
-  [[nodiscard]] WallTime estimate_wall_time(int64_t coordinator_unix_ms) const;
   [[nodiscard]] int count_draining_peers() const;
   /// True if the endpoint's mixer is unregistered, has restarted or is draining.
   [[nodiscard]] bool has_left(const pb::MixerEndpoint& endpoint) const;

@@ -260,7 +260,12 @@ void RoomController::maintain_as_primary() {
     return;
   }
   if (!awaits_members()) member_lease_end_ = {};
-  if (member_lease_end_ == RoomTime()) propose_due_events();
+  // The stop of a song that is over surprises no member who is still with the former mixers.
+  const bool is_song_over =
+      get_state().playback() == pb::PLAYBACK_PLAYING &&
+      get_tick_at(get_room_time()) >=
+          get_tick_of_frame(get_state(), protocol::get_song_end(get_state().song()));
+  if (member_lease_end_ == RoomTime() || is_song_over) propose_due_events();
   // Without etcd the directory is stale, and a new placement could not be committed anyway.
   if ((log_->is_idle() || busy_log_time_ >= kMaxPlacementDeferral) && !is_placement_pending_ &&
       context_.directory.is_connected() && is_settled()) {
