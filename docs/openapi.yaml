@@ -574,7 +574,7 @@ components:
         refusal_reason: {type: string, description: Not empty while admission is closed.}
         thread_count: {type: integer}
         thread_seat_limit: {type: integer}
-        max_room_seats: {type: integer, description: Of the largest room that fits now.}
+        max_room_seats: {type: integer, description: "The most seats that a new room can take now, up to 56."}
     StoreUsage:
       type: object
       required: [group_count, free_bytes, capacity_bytes, incomplete_take_count]
@@ -592,8 +592,10 @@ components:
         only_hosts_command: {type: boolean}
     CodecProfile:
       type: string
-      enum: [standard, any]
-      description: With `any`, members may send any Opus, and the room takes a quarter more seats.
+      enum: [standard, celt, any]
+      description: >-
+        With `celt`, members may leave libopus's prediction on, and the room takes a quarter more seats.
+        With `any`, they may send any Opus, and it takes seven times its seats.
     Preset:
       type: string
       enum: [balanced, low_latency, smooth]

@@ -1,4 +1,4 @@
-# MISS-7: voices with non-standard Opus were silent in the live mix (partly fixed)
+# MISS-7: voices with non-standard Opus were silent in the live mix
 
 **Found by.** Known from reading; shown by an independent tester, known bugs.
 
@@ -7,12 +7,14 @@
 
 **Cause.** A mix thread had 16 fallback decoders whatever its load. In the second case, the failover uses up the unused seats that paid for those voices.
 
-**Fix.** A thread has one more decoder for every six unused seats, and gives them up as the seats fill. A decoder takes up to 125 us per frame.
+**First fix.** A thread has one more decoder for every six unused seats, and gives them up as the seats fill. A decoder takes up to 125 us per frame.
 
 **Cost.** The memory of one libopus decoder per six channels. One division per batch of rooms on the frame path.
 
 **Tests.** `FallbackLimitTest.LimitFollowsTheUnusedSeatCount`, `tests/repro/known/any_profile_voices_silent.py`.
 
-**Remaining.** A full thread still has 16 (`FallbackLimitTest.ExpectedFailureMiss7FullThreadMixesAllSenders`), and the second case is unchanged
-(`tests/repro/known/predictive_voices_silent_after_failover.py`). To mix any Opus on a full thread, an `any` room would have to reserve six
-seats per member instead of the documented quarter more. Mixing such voices without reserved time would make the other rooms late. Neither was built.
+**Second fix.** A full thread still had 16 decoders for `any` rooms that had paid a quarter of a seat per member. Such a room now takes seven seats per member, and
+its decoders are outside the limit (`FallbackLimitTest.FullThreadMixesEverySenderWithAReservedDecoder`). The quarter did cover CELT with prediction, libopus's default, so that price
+became the profile `celt`. Mixing such voices without reserved time was rejected, because it would make other rooms late.
+
+**Left as documented.** A sender outside its room's declared profile is mixed only in unused time. `cuckoo_mixer_refused_frames_total` counts the rest.

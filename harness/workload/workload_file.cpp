@@ -32,7 +32,7 @@ constexpr std::array kClientActionNames{
     "flood_packets"sv, "flood_commands"sv, "change_latency"sv, "stall"sv, "break_sockets"sv};
 constexpr std::array kPeerGroupNames{"clients"sv, "mixers"sv, "stores"sv, "coordinators"sv};
 constexpr std::array kDistributionNames{"normal"sv, "pareto"sv};
-constexpr std::array kCodecProfileNames{"standard"sv, "any"sv};
+constexpr std::array kCodecProfileNames{"standard"sv, "any"sv, "celt"sv};
 constexpr std::array kPresetNames{"balanced"sv, "low_latency"sv, "smooth"sv};
 constexpr std::array kRepairNames{"none"sv, "repeat"sv, "adaptive"sv};
 constexpr std::array kNamedTargets{

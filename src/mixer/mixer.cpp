@@ -304,7 +304,7 @@ class MixerNode final : public Mixer, private store::CaptureAuthority {
     load.set_refusal_reason(rooms_.get_refusal_reason());
     if (const store::GroupSet groups = context_.take_writer.get_unusable_groups(); groups.any())
       *load.mutable_unusable_groups()->mutable_indexes() = store::to_group_indexes(groups);
-    int max_room_seats = kMaxSeats + kMaxSeats / protocol::kOffProfileSendersPerSeat;
+    int max_room_seats = protocol::kMaxSeatPrice;
     while (max_room_seats > 0 && !planner_.choose_thread(max_room_seats)) --max_room_seats;
     load.set_max_room_seats(max_room_seats);
     load.set_thread_count(threads_.size());

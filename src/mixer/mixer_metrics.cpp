@@ -64,6 +64,9 @@ void append_mixer_metrics(const pb::MixerLoad& load, const ControlStatistics& co
   add_metric("misaligned_frames_total",
              "Frames concealed because they were sung at another song position than the room's",
              sum_counter(&ThreadCounters::misaligned_frames));
+  add_metric("refused_frames_total",
+             "Frames concealed because they were invalid or outside their room's codec_profile",
+             sum_counter(&ThreadCounters::refused_frames));
   add_metric("shed_frames_total", "Frames that clients were left to resend",
              sum_counter(&ThreadCounters::shed_frames));
   add_metric("backups_total", "Times that it began to mix a room of another mixer",

@@ -50,7 +50,7 @@ void RoomHandle::publish_record(const pb::RoomRecord& record) {
   auto view = std::make_shared<RoomView>();
   view->sequence = state.sequence();
   view->epoch = state.placement().epoch();
-  view->accepts_any_codec = state.settings().codec_profile() == pb::CODEC_PROFILE_ANY;
+  view->codec_profile = state.settings().codec_profile();
   view->announcements = announcements_;
   view->timeline = protocol::make_timeline(state);
   for (const pb::Member& member : state.members()) {

@@ -66,7 +66,7 @@ Result<std::shared_ptr<RoomController>> RoomTable::add_room(std::optional<size_t
     return Error{ErrorCode::kConflict, "the mixer already holds this room"};
   if (!thread_index || !threads_[*thread_index].try_add_seats(state.settings().seat_count())) {
     return Error{ErrorCode::kNoCapacity, fmt::format("the mixer has fewer than {} free seats",
-                                                     state.settings().seat_count())};
+                                                     protocol::get_seat_price(state.settings()))};
   }
   context_.peers.set_has_rooms(true);
   return rooms_[state.room_id()] =
@@ -94,8 +94,7 @@ Future<Result<pb::RoomState>> RoomTable::create_room(pb::CreateRoomRequest reque
   if (thread_index) {
     placement.set_epoch(protocol::make_epoch(1, threads_[*thread_index].get_endpoint().id()));
     *placement.add_mixers() = threads_[*thread_index].get_endpoint();
-    for (const auto& standby :
-         context_.planner.choose_standbys({*thread_index, static_cast<int>(seat_count)})) {
+    for (const auto& standby : context_.planner.choose_standbys({*thread_index, seat_price})) {
       *placement.add_mixers() = standby;
       context_.planner.record_new_standby(standby, static_cast<int>(seat_count));
     }

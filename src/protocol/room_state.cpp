@@ -106,6 +106,8 @@ void apply_event(pb::RoomState& state, const pb::RoomEvent& event) {
 int get_seat_price(const pb::RoomSettings& settings) {
   const auto seat_count = static_cast<int>(settings.seat_count());
   if (settings.codec_profile() == pb::CODEC_PROFILE_STANDARD) return seat_count;
+  if (settings.codec_profile() == pb::CODEC_PROFILE_ANY)
+    return seat_count * (1 + kSeatsPerFallbackDecoder);
   return seat_count + (seat_count + kOffProfileSendersPerSeat - 1) / kOffProfileSendersPerSeat;
 }
 

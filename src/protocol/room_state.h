@@ -7,6 +7,7 @@
 #include "base/result.h"
 #include "base/timeline.h"
 #include "protocol/room.pb.h"
+#include "protocol/seat_costs.h"
 
 namespace cuckoo::protocol {
 
@@ -33,9 +34,6 @@ inline constexpr Duration kSealGracePeriod = 20s;
 /// The one transition function of a room, run by primaries, standbys and clients alike.
 /// Requires event.sequence() == state.sequence() + 1.
 void apply_event(pb::RoomState& state, const pb::RoomEvent& event);
-
-/// This many senders outside the standard codec profile cost a mixer one further seat.
-inline constexpr int kOffProfileSendersPerSeat = 4;
 
 /// The seats of a mixer's capacity that a room takes.
 int get_seat_price(const pb::RoomSettings& settings);

@@ -145,6 +145,20 @@ TEST(Admission, FullMixerFinishesTheTakeOfALostRoomAndAdmitsItsMembersLater) {
   EXPECT_EQ(get_reserved_seats(cluster, 5), MixerCluster::kThreadSeatLimit);
 }
 
+TEST(Admission, RoomReservesTheSeatsThatItsCodecProfileCanCost) {
+  for (const auto& [profile, seat_price] : {std::pair(pb::CODEC_PROFILE_STANDARD, 2),
+                                            {pb::CODEC_PROFILE_CELT, 3},
+                                            {pb::CODEC_PROFILE_ANY, 14}}) {
+    MixerCluster cluster;
+    pb::CreateRoomRequest request;
+    request.set_room_id(1);
+    request.mutable_settings()->set_seat_count(2);
+    request.mutable_settings()->set_codec_profile(profile);
+    ASSERT_TRUE(call_mixer<pb::RoomState>(cluster, 0, request));
+    EXPECT_EQ(get_reserved_seats(cluster, 0), seat_price);
+  }
+}
+
 TEST(Admission, RoomWithoutSeatsMovesToANewMixerThatHasThem) {
   MixerCluster cluster(5);
   ASSERT_NO_FATAL_FAILURE(defer_last_room(cluster));

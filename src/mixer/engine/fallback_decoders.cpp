@@ -4,11 +4,15 @@
 
 namespace cuckoo::engine {
 
-std::optional<FallbackDecoders::Id> FallbackDecoders::acquire_decoder(size_t held_by_room) {
-  if (get_used_count() + held_by_room >= limit_) return std::nullopt;
-  const Id id = *pool_.acquire_id();
-  audio::initialize_decoder(decoders_.get_slot<OpusDecoder>(id));
-  analyzers_[id] = {};
+std::optional<FallbackDecoders::Id> FallbackDecoders::acquire_decoder(bool is_reserved,
+                                                                      size_t held_by_room) {
+  if (!is_reserved && unreserved_count_ + held_by_room >= limit_) return std::nullopt;
+  const std::optional<Id> id = pool_.acquire_id();
+  if (!id) return std::nullopt;
+  is_reserved_[*id] = static_cast<uint8_t>(is_reserved);
+  unreserved_count_ += is_reserved ? 0 : 1;
+  audio::initialize_decoder(decoders_.get_slot<OpusDecoder>(*id));
+  analyzers_[*id] = {};
   return id;
 }
 

@@ -3,27 +3,34 @@
 #include "audio/celt/pcm_analyzer.h"
 #include "audio/opus_codec.h"
 #include "mixer/engine/channel_pool.h"
+#include "protocol/seat_costs.h"
 
 namespace cuckoo::engine {
 
 /// The libopus decoders of one MDCT engine, for senders outside src/audio/celt's mode: SILK,
-/// hybrid, stereo, narrower bandwidths and shorter frames. A limit on their number bounds what such
-/// senders can cost. They delay a voice by celt::kOverlapSamples.
+/// hybrid, stereo, narrower bandwidths and shorter frames. A limit on the unreserved ones bounds
+/// what such senders can cost. They delay a voice by celt::kOverlapSamples.
 class FallbackDecoders {
  public:
   using Id = uint32_t;
 
+  /// A reserved decoder and its channel take more seats than an unreserved one, so this capacity
+  /// suffices for both kinds while the members take at most `channel_count` seats.
   explicit FallbackDecoders(size_t channel_count) : capacity_(compute_limit(channel_count)) {}
 
-  void set_unused_seat_count(size_t seat_count) {
-    limit_ = std::min(compute_limit(seat_count), capacity_);
+  void set_unused_seat_count(size_t seat_count) { limit_ = compute_limit(seat_count); }
+  /// True if `id` is to be released, because the thread no longer has time for it.
+  [[nodiscard]] bool is_over_limit(Id id) const {
+    return is_reserved_[id] == 0 && unreserved_count_ > limit_;
   }
-  [[nodiscard]] bool is_over_limit() const { return get_used_count() > limit_; }
 
-  /// Returns nullopt unless more decoders are free than the sender's room already holds, so that
-  /// no room takes them all.
-  std::optional<Id> acquire_decoder(size_t held_by_room);
-  void release_decoder(Id id) { pool_.release_id(id); }
+  /// Unless `is_reserved`, returns nullopt if the sender's room already holds as many decoders as
+  /// the limit leaves, so that no room takes them all.
+  std::optional<Id> acquire_decoder(bool is_reserved, size_t held_by_room);
+  void release_decoder(Id id) {
+    unreserved_count_ -= is_reserved_[id] == 0;
+    pool_.release_id(id);
+  }
 
   /// Conceals if `packet` is empty or invalid. With `fade_out`, the frame ends in silence.
   void decode_frame(Id id, ByteSpan packet, bool fade_out, celt::Spectrum& spectrum);
@@ -31,17 +38,16 @@ class FallbackDecoders {
  private:
   /// These fit in the time that a full thread has left.
   static constexpr size_t kMinLimit = 16;
-  /// A decoder takes up to 125 us per frame, and a seat is priced at 20 to 30 us.
-  static constexpr size_t kSeatsPerDecoder = 6;
 
   static size_t compute_limit(size_t unused_seat_count) {
-    return kMinLimit + unused_seat_count / kSeatsPerDecoder;
+    return kMinLimit + unused_seat_count / protocol::kSeatsPerFallbackDecoder;
   }
-  [[nodiscard]] size_t get_used_count() const { return capacity_ - pool_.get_free_count(); }
 
   const size_t capacity_;
   size_t limit_ = kMinLimit;
+  size_t unreserved_count_ = 0;
   ChannelPool pool_{capacity_};
+  std::vector<uint8_t> is_reserved_ = std::vector<uint8_t>(capacity_);
   SlotArray decoders_{capacity_, static_cast<size_t>(opus_decoder_get_size(1))};
   std::vector<celt::PcmAnalyzer> analyzers_ = std::vector<celt::PcmAnalyzer>(capacity_);
 };

@@ -1,4 +1,3 @@
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <algorithm>
@@ -153,6 +152,12 @@ class FallbackLimitTest : public testing::Test {
     }
   }
 
+  void reserve_decoders(size_t room_count) {
+    for (OfflineRoom& room : std::span(rooms_).first(room_count)) {
+      for (MemberJob& member : room.get_members()) member.has_reserved_decoder = true;
+    }
+  }
+
   int count_mixed_senders(size_t unused_seat_count) {
     engine_->set_unused_seat_count(unused_seat_count);
     int mixed_count = 0;
@@ -173,8 +178,15 @@ TEST_F(FallbackLimitTest, LimitFollowsTheUnusedSeatCount) {
   EXPECT_EQ(count_mixed_senders(340), kSenderCount);
 }
 
-TEST_F(FallbackLimitTest, ExpectedFailureMiss7FullThreadMixesAllSenders) {
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(count_mixed_senders(0), kSenderCount) << "MISS-7", "MISS-7");
+TEST_F(FallbackLimitTest, FullThreadMixesEverySenderWithAReservedDecoder) {
+  reserve_decoders(6);
+  EXPECT_EQ(count_mixed_senders(0), kSenderCount);
+}
+
+TEST_F(FallbackLimitTest, ReservedAndUnreservedSendersDoNotDisplaceEachOther) {
+  reserve_decoders(2);
+  EXPECT_EQ(count_mixed_senders(340), kSenderCount);
+  EXPECT_EQ(count_mixed_senders(0), 2 * kMaxSeats + 16);
 }
 
 TEST(MdctEngine, ClampsFramesFarAboveFullScale) {

@@ -31,6 +31,8 @@ struct MemberJob {
   ByteSpan input;
   /// The linear gain of `input` in the other members' mixes. A change is ramped over one frame.
   float gain = 1;
+  /// The member's price covers the decoding of any Opus, so no limit of the engine refuses `input`.
+  bool has_reserved_decoder = false;
   /// Below kNominalPayloadBytes, the size to which `output` is reduced for a slow downlink.
   uint16_t output_size_limit = kMaxPayloadBytes;
   /// Result: one Opus packet with the mix of all other members.
@@ -62,7 +64,8 @@ class MixEngine {
   /// The cost per member falls until a call has about 32 members. Needs 1 MB of stack.
   virtual void mix_rooms(std::span<RoomJob> rooms) = 0;
 
-  /// The engine may spend the time of `seat_count` members on senders that are costly to decode.
+  /// The engine may spend the time of `seat_count` members on costly senders without a reserved
+  /// decoder.
   virtual void set_unused_seat_count(size_t /*seat_count*/) {}
 
   /// How much later than the decoded input the decoded output is.

@@ -63,10 +63,12 @@ bool VoiceInput::accept_input(const MemberJob& member, size_t room_fallback_coun
   previous_source_ = is_fading_out_ ? Source::kNone : source_;
   PacketKind kind = member.input_state == InputState::kPresent ? open_packet(member.input)
                                                                : PacketKind::kUnusable;
-  if (fallback_id_ && fallback_decoders_.is_over_limit()) release_fallback_decoder();
+  if (fallback_id_ && fallback_decoders_.is_over_limit(*fallback_id_)) release_fallback_decoder();
   if (kind == PacketKind::kForeign) {
     consecutive_native_frames_ = 0;
-    if (!fallback_id_) fallback_id_ = fallback_decoders_.acquire_decoder(room_fallback_count);
+    if (!fallback_id_)
+      fallback_id_ =
+          fallback_decoders_.acquire_decoder(member.has_reserved_decoder, room_fallback_count);
     if (!fallback_id_) kind = PacketKind::kUnusable;
   } else if (kind == PacketKind::kNative && fallback_id_ &&
              ++consecutive_native_frames_ > kNativeFramesBeforeRelease) {

@@ -71,7 +71,7 @@ void MixRoom::swap_session(size_t seat_index, std::shared_ptr<MemberSession>& se
 void MixRoom::close_channel(Seat& seat) {
   if (!seat.channel) return;
   context_.engine->close_channel(*seat.channel);
-  context_.overload.record_closed_channel();
+  context_.overload.record_closed_channel(seat.channel_seat_count);
   context_.off_profile_budget.release_sender(seat.off_profile_sender);
   seat.channel.reset();
 }

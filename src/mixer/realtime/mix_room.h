@@ -89,6 +89,8 @@ class MixRoom {
     OffProfileBudget::Sender off_profile_sender;
     /// The thread has no time for the frame of the tick being mixed.
     bool is_frame_refused = false;
+    /// The seats of the thread that `channel` takes.
+    uint8_t channel_seat_count = 0;
     /// A copy from the view.
     float gain = 1;
     SeatStatistics statistics;

@@ -14,7 +14,7 @@ class MixRoomTest : public testing::Test, public DatagramSender {
 
   MixRoomTest() {
     view.epoch = protocol::make_epoch(1, kMixerId);
-    view.accepts_any_codec = true;
+    view.codec_profile = pb::CODEC_PROFILE_CELT;
     for (uint32_t index = 0; index < sessions.size(); ++index)
       view.seats[index] = {.member_id = index + 1, .join_sequence = index + 1, .may_sing = true};
     post_view();
@@ -76,16 +76,31 @@ TEST_F(MixRoomTest, FullThreadMixesAnOffProfileFrameOnlyIfTheRoomPaysForIt) {
   // The first mix opens the channels, which fills the thread.
   room.finish_mix(deadline_time, {std::span(jobs).first(room.prepare_mix(deadline_time, jobs))});
   Tick tick = kTick + 1;
-  for (const bool accepts_any_codec : {false, true}) {
-    view.accepts_any_codec = accepts_any_codec;
+  for (const auto profile :
+       {pb::CODEC_PROFILE_STANDARD, pb::CODEC_PROFILE_CELT, pb::CODEC_PROFILE_ANY}) {
+    view.codec_profile = profile;
     post_view();
     receive_frame(0, tick);
     const Time time = Time(get_tick_end(tick++).time_since_epoch()) + 15ms;
     ASSERT_EQ(room.prepare_mix(time, jobs), 2);
-    EXPECT_EQ(jobs[0].input_state == engine::InputState::kPresent, accepts_any_codec);
+    EXPECT_EQ(jobs[0].input_state == engine::InputState::kPresent,
+              profile != pb::CODEC_PROFILE_STANDARD);
+    EXPECT_EQ(jobs[0].has_reserved_decoder, profile == pb::CODEC_PROFILE_ANY);
     room.finish_mix(time, {std::span(jobs).first(2)});
   }
   EXPECT_EQ(thread.get_context().counters.concealed_frames, 1);
+  EXPECT_EQ(thread.get_context().counters.refused_frames, 1);
+}
+
+TEST_F(MixRoomTest, ReservedDecodersLeaveNoSeatsToOtherRooms) {
+  view.codec_profile = pb::CODEC_PROFILE_ANY;
+  post_view();
+  const OverloadDetector& overload = thread.get_context().overload;
+  ASSERT_EQ(room.prepare_mix(deadline_time, jobs), 2);
+  EXPECT_EQ(overload.get_free_channel_count(), -2 * protocol::kSeatsPerFallbackDecoder);
+  view = {};
+  post_view();
+  EXPECT_EQ(overload.get_free_channel_count(), 2);
 }
 
 TEST_F(MixRoomTest, WaitsForAReorderedFrame) {

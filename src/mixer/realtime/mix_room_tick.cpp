@@ -110,16 +110,19 @@ bool MixRoom::prepare_member(Time now, size_t seat_index, Stamp stamp, engine::M
     close_channel(seat);
     return false;
   }
+  const bool has_reserved_decoder = view_->codec_profile == pb::CODEC_PROFILE_ANY;
   if (!seat.channel) {
     seat.channel = context_.engine->open_channel();
     if (!seat.channel) return false;
-    context_.overload.record_opened_channel();
+    seat.channel_seat_count = 1 + (has_reserved_decoder ? protocol::kSeatsPerFallbackDecoder : 0);
+    context_.overload.record_opened_channel(seat.channel_seat_count);
   }
 
   const MemberSession& session = *seat.session;
   const MemberSession::LiveFrame& frame = session.get_live_frame(next_tick_);
   job.channel = *seat.channel;
   job.gain = seat.gain;
+  job.has_reserved_decoder = has_reserved_decoder;
   job.output_size_limit = session.get_mix_size_limit();
   job.input = {};
   job.input_state = engine::InputState::kAbsent;
@@ -129,9 +132,10 @@ bool MixRoom::prepare_member(Time now, size_t seat_index, Stamp stamp, engine::M
     job.input = context_.payloads.get_payload(frame.payload);
   if (frame.tick == next_tick_ && frame.stamp.segment > get_timeline_sequence())
     missed_segment_ = std::min(missed_segment_.value_or(UINT32_MAX), frame.stamp.segment);
-  if (!context_.off_profile_budget.admit_frame(seat.off_profile_sender, next_tick_, job.input,
+  if (!has_reserved_decoder &&
+      !context_.off_profile_budget.admit_frame(seat.off_profile_sender, next_tick_, job.input,
                                                context_.overload.get_free_channel_count(),
-                                               view_->accepts_any_codec)) {
+                                               view_->codec_profile == pb::CODEC_PROFILE_CELT)) {
     // The voice fades out, because concealing it would cost more than decoding it.
     seat.is_frame_refused = true;
   } else if (!job.input.empty()) {
@@ -176,6 +180,7 @@ void MixRoom::finish_mix(Time now, const engine::RoomJob& job) {
     mix.mixed_seats |= static_cast<int>(is_mixed) << seat_index;
     mix.concealed_seats |= static_cast<int>(is_concealed) << seat_index;
     count_frame(seats_[seat_index], is_mixed, is_concealed);
+    context_.counters.refused_frames += is_concealed && !job.members[job_index].input.empty();
     seats_[seat_index].session->renew_live_frames(next_tick_, context_.payloads);
     seat_indices[job_index++] = seat_index;
   }

@@ -20,7 +20,7 @@ class OffProfileBudget {
   };
 
   /// Returns whether `packet` may be mixed. `unused_seat_count` is the thread's seat limit minus
-  /// the members that it mixes. `is_prepaid`: the room's price covers any profile.
+  /// the members that it mixes. `is_prepaid`: the room's price covers that fraction.
   bool admit_frame(Sender& sender, Tick tick, ByteSpan packet, int64_t unused_seat_count,
                    bool is_prepaid);
   void release_sender(Sender& sender);

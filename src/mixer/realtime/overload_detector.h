@@ -14,10 +14,10 @@ class OverloadDetector {
   explicit OverloadDetector(size_t seat_limit)
       : free_channel_count_(static_cast<int64_t>(seat_limit)) {}
 
-  /// Call when the thread starts or stops mixing for a member.
-  void record_opened_channel() { --free_channel_count_; }
-  void record_closed_channel() { ++free_channel_count_; }
-  /// Negative if the thread mixes for more members than its seat limit.
+  /// Call when the thread starts or stops mixing for a member, who takes `seat_count` seats.
+  void record_opened_channel(int seat_count = 1) { free_channel_count_ -= seat_count; }
+  void record_closed_channel(int seat_count = 1) { free_channel_count_ += seat_count; }
+  /// Negative if the thread's members take more seats than its limit.
   [[nodiscard]] int64_t get_free_channel_count() const { return free_channel_count_; }
   /// Call at each poll, with the earliest deadline of its work.
   void record_work(Time now, Time deadline);

@@ -9,6 +9,7 @@
 #include "protocol/announcement_log.h"
 #include "protocol/capture_permit.h"
 #include "protocol/media_packets.h"
+#include "protocol/room.pb.h"
 
 // What the control thread and a mix thread tell each other about a room.
 
@@ -32,8 +33,8 @@ struct RoomView {
 
   uint32_t sequence = 0;
   protocol::Epoch epoch = 0;
-  /// The room's price covers senders outside the standard codec profile.
-  bool accepts_any_codec = false;
+  /// What the room has paid for.
+  pb::CodecProfile codec_profile = pb::CODEC_PROFILE_STANDARD;
   Timeline timeline;
   std::array<Seat, kMaxSeats> seats;
 

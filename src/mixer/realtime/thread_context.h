@@ -45,6 +45,8 @@ struct ThreadCounters {
   uint64_t concealed_frames = 0;
   /// Met the deadline, with a stamp other than the room's for their tick.
   uint64_t misaligned_frames = 0;
+  /// Met the deadline, but were invalid, or outside their room's codec profile on a busy thread.
+  uint64_t refused_frames = 0;
   uint64_t shed_frames = 0;
   uint64_t backups = 0;
   uint64_t takeovers = 0;
