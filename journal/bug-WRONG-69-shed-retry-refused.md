@@ -1,4 +1,4 @@
-# WRONG-69: an overloaded coordinator refused the retry of an admitted room (partly fixed)
+# WRONG-69: an overloaded coordinator refused the retry of an admitted room (fixed)
 
 **Found by.** A developer, while fixing WRONG-62.
 
@@ -33,3 +33,9 @@ a key that has just expired can get `unknown_outcome` instead of a refusal. See 
 
 **What remains.** A coordinator that reaches neither etcd nor an indexer with the key still refuses: it sees the same as for a new key, so no answer keeps both promises.
 `AdmissionTest.KnownIssueRetryIsRefusedByAnIsolatedCoordinator` is an expected failure.
+
+## Outcome
+
+The promise to refuse within a second without etcd was given up. A request with a key is refused only after a read has shown the key as unused, and otherwise gets `unknown_outcome`
+in the same second. The keys in the indexers' memories and their two RPCs are deleted. The cost: while etcd is silent, a new key gets `unknown_outcome` too, because it looks like a retry.
+Test: `AdmissionTest.RetryAtAnIsolatedCoordinatorHasAnUnknownOutcome`.

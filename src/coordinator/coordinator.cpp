@@ -34,7 +34,7 @@ class CoordinatorService final : public Coordinator {
         monitor_(environment, directory, indexers_),
         creation_keys_(environment),
         placer_(environment, monitor_, creation_keys_),
-        admission_(environment, directory, index_, creation_keys_, placer_),
+        admission_(environment, creation_keys_, placer_),
         recovery_(environment, directory, monitor_, index_, placer_, *store_),
         room_router_(environment, monitor_, locator_, recovery_),
         room_eraser_(environment, index_, feed_, room_router_),

@@ -9,7 +9,8 @@ namespace {
 class AdmissionTest : public ClusterTest {
  protected:
   /// Sends all requests at once, each from its own client. Returns the admitted seats.
-  uint32_t offer_rooms(uint32_t offered_seat_count) {
+  uint32_t offer_rooms(uint32_t offered_seat_count,
+                       ErrorCode expected_error = ErrorCode::kNoCapacity) {
     std::vector<Future<Result<api::Room>>> replies;
     for (uint32_t seat_count = 0; seat_count < offered_seat_count;) {
       api::NewRoom room;
@@ -22,7 +23,7 @@ class AdmissionTest : public ClusterTest {
     uint32_t admitted_seat_count = 0;
     for (auto& reply : replies) {
       const Result<api::Room> room = reply.take_value();  // Throws if it took over a second.
-      EXPECT_TRUE(room || room.has_error(ErrorCode::kNoCapacity)) << room.error().message;
+      EXPECT_TRUE(room || room.has_error(expected_error)) << room.error().message;
       if (room) admitted_seat_count += room->settings().seat_count();
     }
     return admitted_seat_count;
@@ -108,10 +109,10 @@ TEST_F(AdmissionTest, FullClusterRefusesAndResumes) {
   EXPECT_EQ(call_api("POST", "/v1/rooms").status, 201);
 }
 
-TEST_F(AdmissionTest, RefusesWithinASecondWithoutEtcd) {
+TEST_F(AdmissionTest, AnswersWithinASecondWithoutEtcd) {
   start_mixers({80, 80});
   simulation.etcd.kill_all_members();
-  EXPECT_EQ(offer_rooms(40), 0);
+  EXPECT_EQ(offer_rooms(40, ErrorCode::kUnknownOutcome), 0);
 }
 
 TEST_F(AdmissionTest, SlowEtcdShedsRequestsBeforeTheyWrite) {
@@ -332,7 +333,7 @@ TEST_F(AdmissionTest, KeyOfAClosedRoomThatStillSavesIsAConflict) {
   EXPECT_EQ(call_api("POST", "/v1/rooms", "", make_key_header()).status, 409);
 }
 
-TEST_F(AdmissionTest, WithoutEtcdOnlyANewKeyIsRefused) {
+TEST_F(AdmissionTest, WithoutEtcdOnlyARequestWithoutAKeyIsRefused) {
   start_mixers({800});
   restart_coordinator("spare");
   world.run_for(3s);
@@ -351,6 +352,8 @@ TEST_F(AdmissionTest, WithoutEtcdOnlyANewKeyIsRefused) {
       request.headers["idempotency-key"] = make_key_header().at("idempotency-key");
       EXPECT_EQ(get_error_code(origin), ErrorCode::kUnknownOutcome) << origin << elapsed_ms;
       request.headers["idempotency-key"] = "unused";
+      EXPECT_EQ(get_error_code(origin), ErrorCode::kUnknownOutcome) << origin << elapsed_ms;
+      request.headers.erase("idempotency-key");
       EXPECT_EQ(get_error_code(origin), ErrorCode::kNoCapacity) << origin << elapsed_ms;
     }
   }
@@ -385,17 +388,15 @@ TEST_F(AdmissionTest, KnownIssueRoomIsRefusedDuringAnEtcdElection) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(status, 201) << "MISS-36", "MISS-36");
 }
 
-// Expected failure (WRONG-69): an isolated coordinator cannot tell a used key from a new one.
-TEST_F(AdmissionTest, KnownIssueRetryIsRefusedByAnIsolatedCoordinator) {
+TEST_F(AdmissionTest, RetryAtAnIsolatedCoordinatorHasAnUnknownOutcome) {
   start_mixers({800});
   simulation.network.add_partition(
       {origins[0]}, {origins[1], origins[2], "mixer-0", "etcd-0", "etcd-1", "etcd-2"});
   http::Request request{"POST", "/v1/rooms", make_key_header()};
   request.headers["authorization"] = "Bearer " + kTestApiKey;
   ASSERT_EQ(world.wait_for(send_request(origins[1], request, 1s))->status, 201);
-  const std::string body = call_api("POST", "/v1/rooms", "", make_key_header()).body;
-  EXPECT_NONFATAL_FAILURE(
-      EXPECT_THAT(body, testing::Not(testing::HasSubstr("no_capacity"))) << "WRONG-69", "WRONG-69");
+  EXPECT_EQ(api::parse_error_response(call_api("POST", "/v1/rooms", "", make_key_header())).code,
+            ErrorCode::kUnknownOutcome);
 }
 
 TEST_F(AdmissionTest, RetryThatIsShedFromTheQueueReturnsItsRoom) {

@@ -30,8 +30,7 @@ struct RoomAdmission::Request {
   std::shared_ptr<pb::CreateRoomRequest> offer = std::make_shared<pb::CreateRoomRequest>();
   /// Another request's room holds the key, so a refusal would be untrue.
   bool is_key_used = false;
-  /// A coordinator has returned a room for the key. That counts unless etcd shows it as unused.
-  bool was_key_returned = false;
+  /// A read has found no other request's room under the key.
   bool is_key_unused = false;
   Promise<Result<pb::RoomState>> answer;
 };
@@ -48,7 +47,7 @@ Future<Result<pb::RoomState>> RoomAdmission::admit_room(const pb::RoomSettings& 
   *request->offer->mutable_settings() = settings;
   if (!idempotency_key.empty())
     request->offer->mutable_key_claim()->set_key(CreationKeys::get_etcd_key(idempotency_key));
-  environment_.scheduler.schedule_at(request->answer_deadline, [this, request] {
+  environment_.scheduler.schedule_at(request->answer_deadline, [request] {
     answer_request(*request,
                    Error{ErrorCode::kNoCapacity, "etcd did not answer in time to admit the room"});
   });
@@ -61,11 +60,14 @@ Future<Result<pb::RoomState>> RoomAdmission::admit_room(const pb::RoomSettings& 
 }
 
 void RoomAdmission::answer_request(const Request& request, Result<pb::RoomState> state) {
-  if (request.answer.get_future().is_ready()) return;
-  if (state && request.offer->has_key_claim())
-    returned_keys_.publish_key(request.offer->key_claim().key());
-  const bool is_retry = request.is_key_used || (request.was_key_returned && !request.is_key_unused);
-  if (is_retry && state.has_error(ErrorCode::kNoCapacity)) state = make_used_key_error();
+  if (state.has_error(ErrorCode::kNoCapacity) && request.offer->has_key_claim()) {
+    if (request.is_key_used) {
+      state = make_used_key_error();
+    } else if (!request.is_key_unused) {
+      state = Error{ErrorCode::kUnknownOutcome,
+                    "etcd did not show in time whether the Idempotency-Key has created a room"};
+    }
+  }
   request.answer.resolve(std::move(state));
 }
 
@@ -133,11 +135,11 @@ Future<> RoomAdmission::return_earlier_room(std::shared_ptr<Request> request) {
     return request->is_key_used || request->answer.get_future().is_ready();
   };
   if (!offer.has_key_claim() || is_decided()) co_return Unit();
-  returned_keys_.find_key(offer.key_claim().key(), [request] { request->was_key_returned = true; });
   const Time read_time = environment_.scheduler.now();
   const Result<CreationKeys::Entry> entry = co_await keys_.read_key(offer.key_claim().key());
-  request->is_key_unused = entry.has_error(ErrorCode::kNotFound);
-  if (!entry || entry->creation.room_id() == offer.room_id() || is_decided()) co_return Unit();
+  const bool is_own_room = entry && entry->creation.room_id() == offer.room_id();
+  request->is_key_unused |= is_own_room || entry.has_error(ErrorCode::kNotFound);
+  if (!entry || is_own_room || is_decided()) co_return Unit();
   request->is_key_used = true;
   // A confirmation that commits after the answer would keep open a room that nobody has received.
   const Time now = environment_.scheduler.now();
@@ -146,6 +148,7 @@ Future<> RoomAdmission::return_earlier_room(std::shared_ptr<Request> request) {
   Result<pb::RoomState> state = co_await keys_.confirm_key(*entry, offer.settings());
   if (state.has_error(ErrorCode::kNotFound)) {
     request->is_key_used = false;
+    request->is_key_unused = true;
   } else if (state.has_error(ErrorCode::kUnavailable)) {
     answer_request(*request, make_used_key_error());
   } else {

@@ -1,22 +1,20 @@
 #pragma once
 
 #include "base/semaphore.h"
-#include "coordinator/rooms/returned_keys.h"
 #include "coordinator/rooms/room_placer.h"
 
 namespace cuckoo::coordinator {
 
-/// Creates rooms, one per idempotency key.
+/// Creates rooms, one per idempotency key. A request with a key is refused only if etcd has shown
+/// that no other request's room holds the key. Otherwise its outcome is unknown.
 class RoomAdmission {
  public:
   /// A room whose creation takes longer to commit is refused.
   static constexpr Duration kPlacementTimeout = 750ms;
 
-  RoomAdmission(Environment environment, const cluster::NodeDirectory& directory,
-                const RoomIndex& index, CreationKeys& keys, RoomPlacer& placer)
+  RoomAdmission(Environment environment, CreationKeys& keys, RoomPlacer& placer)
       : environment_(environment),
         keys_(keys),
-        returned_keys_(environment, directory, index),
         placer_(placer),
         permits_(environment.scheduler, kMaxConcurrentAdmissions) {}
 
@@ -33,7 +31,7 @@ class RoomAdmission {
 
   struct Request;
 
-  void answer_request(const Request& request, Result<pb::RoomState> state);
+  static void answer_request(const Request& request, Result<pb::RoomState> state);
   void adjust_concurrency(bool is_admitted);
   /// Refuses `request`, unless its key has created a room.
   Detached shed_request(std::shared_ptr<Request> request, const char* reason);
@@ -44,7 +42,6 @@ class RoomAdmission {
 
   Environment environment_;
   CreationKeys& keys_;
-  ReturnedKeys returned_keys_;
   RoomPlacer& placer_;
   Semaphore permits_;
 };
