@@ -1,4 +1,4 @@
-# MISS-86: a leave with an expired ticket fails beside a dead coordinator (open)
+# MISS-86: a leave with an expired ticket fails beside a dead coordinator (fixed)
 
 **Found by.** An independent tester of the fixes, client.
 
@@ -9,3 +9,9 @@
 **Fix.** Not attempted. The leave could fall back after any failed attempt.
 
 **Test.** `CoordinatorPoolTest.ARetryBesideADeadCoordinatorShouldReportAnExpiredTicket` is the expected failure.
+
+## Outcome
+
+A command's 401 now comes from the primary (WRONG-103), so the next call stays at the coordinator that delivered it. That call gets a plain 401, and the leave falls back on the upload token.
+A command whose first attempt went to the dead coordinator still has an unknown outcome, which is true.
+Tests: `CoordinatorPoolTest.ARetryBesideADeadCoordinatorReportsAnExpiredTicket`, `OutageTest.LeaveWithAnExpiredTicketFreesTheSeatBesideASilentCoordinator`.

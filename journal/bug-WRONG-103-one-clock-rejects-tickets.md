@@ -1,4 +1,4 @@
-# WRONG-103: one coordinator's clock rejected valid tickets (fixed for joins)
+# WRONG-103: one coordinator's clock rejected valid tickets (fixed)
 
 **Found by.** An independent tester, takes.
 
@@ -16,3 +16,10 @@ Confirming commands too gave 10 of 12 an unknown outcome beside a dead coordinat
 **Still open.** A command that fails over to the coordinator with the wrong clock gets one 401, and its retry goes to the next. `CoordinatorPoolTest.OneCoordinatorAloneShouldNotRejectACommandsTicket` is the expected failure.
 
 **Tests.** `CoordinatorPoolTest.OneCoordinatorAloneDoesNotRejectATicket`, `tests/repro/client/join_refused_by_one_coordinator_clock.py`.
+
+## Outcome
+
+For a command, a coordinator checks only the ticket's signature. The primary checks the expiry, by the median of the mixers' clocks, so every coordinator gives the same answer, and one
+wrong clock changes nothing even if it is the primary's. The cost: an expired ticket's command reaches the primary, within the rate limits, and gets `not_found` if the room has closed.
+Joins keep their second opinion, because a join can place a lost room again before any primary exists.
+Test: `OutageTest.ACommandsTicketExpiresByTheMixersClocksAndNotByACoordinators`.

@@ -37,7 +37,9 @@ TEST_F(CoordinatorTest, EachCredentialOpensOnlyItsOwnRoutes) {
   EXPECT_EQ(received.room_id(), room_id);
   EXPECT_EQ(received.issuer().user_id(), "ana");
   coordinators[origins[0]]->node.process.jump_wall_clock(13h);
-  EXPECT_EQ(send_member_command(ticket), 401);
+  EXPECT_EQ(call_api("POST", "/v1/member/join", "", {{"authorization", "Bearer " + ticket}}).status,
+            401);
+  EXPECT_EQ(send_member_command(ticket), 200);
 }
 
 TEST_F(CoordinatorTest, LinkOpensOneTakeUntilItExpires) {

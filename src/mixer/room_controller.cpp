@@ -7,6 +7,7 @@
 #include "mixer/link_report.h"
 #include "protocol/record_users.h"
 #include "protocol/take_timeline.h"
+#include "protocol/ticket.h"
 
 namespace cuckoo::mixer {
 namespace {
@@ -63,6 +64,11 @@ void RoomController::remove_room() {
 }
 
 Future<Result<pb::RoomEvent>> RoomController::apply_command(pb::RoomCommandRequest request) {
+  if (request.has_issuer() && is_primary()) {
+    const Status status = protocol::check_ticket_expiry(
+        request.issuer(), context_.peers.estimate_wall_time(request.coordinator_unix_ms()));
+    if (!status) return make_ready_future<Result<pb::RoomEvent>>(status.error());
+  }
   if (awaits_members() && request.command().kind() != pb::COMMAND_LEAVE) {
     return make_ready_future<Result<pb::RoomEvent>>(
         Error{ErrorCode::kUnavailable, "the room was placed again, and waits for its members"});

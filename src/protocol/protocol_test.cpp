@@ -32,11 +32,12 @@ TEST(Ticket, IsBoundToItsSecretAndExpiry) {
   claims.set_user_id("user");
   claims.set_expires_unix_ms(1000);
   const std::string ticket = issue_ticket(kSecret, claims);
-  EXPECT_EQ(verify_ticket(kSecret, ticket, WallTime(999ms))->user_id(), "user");
-  EXPECT_FALSE(verify_ticket(kSecret, ticket, WallTime(1000ms)));
-  EXPECT_FALSE(verify_ticket(kOtherSecret, ticket, WallTime()));
+  EXPECT_EQ(verify_ticket(kSecret, ticket)->user_id(), "user");
+  EXPECT_TRUE(check_ticket_expiry(*verify_ticket(kSecret, ticket), WallTime(999ms)));
+  EXPECT_FALSE(check_ticket_expiry(*verify_ticket(kSecret, ticket), WallTime(1000ms)));
+  EXPECT_FALSE(verify_ticket(kOtherSecret, ticket));
   expect_tamper_proof(copy_bytes(as_byte_span(ticket)), [](ByteSpan bytes) {
-    return static_cast<bool>(verify_ticket(kSecret, as_string_view(bytes), WallTime()));
+    return static_cast<bool>(verify_ticket(kSecret, as_string_view(bytes)));
   });
 }
 

@@ -35,16 +35,18 @@ std::string issue_ticket(const Key& secret, const pb::TicketClaims& claims) {
   return sign_token(secret, kTicketLabel, claims.SerializeAsString());
 }
 
-Result<pb::TicketClaims> verify_ticket(const Key& secret, std::string_view ticket, WallTime now) {
+Result<pb::TicketClaims> verify_ticket(const Key& secret, std::string_view ticket) {
   const auto payload = open_token(secret, kTicketLabel, ticket);
   pb::TicketClaims claims;
   if (!payload || !claims.ParseFromString(*payload)) {
     return Error{ErrorCode::kUnauthenticated, "the ticket was not issued by this cluster"};
   }
-  if (to_unix_ms(now) >= claims.expires_unix_ms()) {
-    return Error{ErrorCode::kUnauthenticated, "the ticket has expired"};
-  }
   return claims;
+}
+
+Status check_ticket_expiry(const pb::TicketClaims& claims, WallTime now) {
+  if (claims.expires_unix_ms() == 0 || to_unix_ms(now) < claims.expires_unix_ms()) return {};
+  return Error{ErrorCode::kUnauthenticated, "the ticket has expired"};
 }
 
 }  // namespace cuckoo::protocol

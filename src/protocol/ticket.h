@@ -20,7 +20,10 @@ inline constexpr std::string_view kRevokedTicketMessage =
 
 std::string issue_ticket(const Key& secret, const pb::TicketClaims& claims);
 
-/// Fails with kUnauthenticated if `ticket` is forged or expired. The primary checks revocation.
-Result<pb::TicketClaims> verify_ticket(const Key& secret, std::string_view ticket, WallTime now);
+/// Fails with kUnauthenticated if `ticket` is forged. The primary checks revocation.
+Result<pb::TicketClaims> verify_ticket(const Key& secret, std::string_view ticket);
+
+/// Fails with kUnauthenticated. Claims that are not from a ticket have no expiry, and pass.
+Status check_ticket_expiry(const pb::TicketClaims& claims, WallTime now);
 
 }  // namespace cuckoo::protocol

@@ -27,7 +27,9 @@ class HttpControlChannel final : public session::ControlChannel {
   Future<Result<pb::RoomEvent>> send_command(pb::Command command) override {
     http::Request request = make_post_request("/v1/member/commands", command);
     request.headers["instance-id"] = fmt::format("{:016x}", instance_id_);
-    return pool_.call_api<pb::RoomEvent>(std::move(request), {.requires_certain_rejection = true});
+    return pool_.call_api<pb::RoomEvent>(
+        std::move(request),
+        {.requires_certain_rejection = true, .is_credential_judged_by_primary = true});
   }
 
   Future<Result<pb::UploadResponse>> send_upload(std::string upload_token,

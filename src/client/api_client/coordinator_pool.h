@@ -26,6 +26,9 @@ struct RetryPolicy {
   bool retries_conflict = false;
   /// Asks another coordinator after the first kUnauthenticated, which a wrong clock can cause.
   bool confirms_unauthenticated = false;
+  /// kUnauthenticated is the room's answer, so the next call starts at the coordinator that gave
+  /// it.
+  bool is_credential_judged_by_primary = false;
 };
 
 /// Sends idempotent requests to interchangeable coordinators, first to the one that last answered.

@@ -171,26 +171,15 @@ TEST_F(CoordinatorPoolTest, OneCoordinatorAloneDoesNotRejectATicket) {
   }
 }
 
-// Expected failure: each 401 sends the next call back to the dead coordinator.
-TEST_F(CoordinatorPoolTest, ARetryBesideADeadCoordinatorShouldReportAnExpiredTicket) {
-  const ScriptedReply expired{1ms, api::make_error_response({ErrorCode::kUnauthenticated, "old"})};
-  replies = {{"a", {1ms, http::Response{.status = 502}}}, {"b", expired}};
-  pool = CoordinatorPool(process, *this, {"a", "b"}, "key", 0);
-  EXPECT_FALSE(send_command());
-  const bool is_reported = send_command().has_error(ErrorCode::kUnauthenticated);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_reported) << "MISS-86", "MISS-86");
-}
-
-// Expected failure: only a join confirms a 401.
-TEST_F(CoordinatorPoolTest, OneCoordinatorAloneShouldNotRejectACommandsTicket) {
-  bool is_rejected = false;
+TEST_F(CoordinatorPoolTest, ARetryBesideADeadCoordinatorReportsAnExpiredTicket) {
   for (const char* origin : {"a", "b"}) {
-    replies = {{"a", {1ms, rejection}}, {"b", {1ms, rejection}}};
+    const ScriptedReply dead{1ms, http::Response{.status = 502}};
+    replies = {{"a", dead}, {"b", dead}};
     replies[origin].response = api::make_error_response({ErrorCode::kUnauthenticated, "old"});
     const auto channel = create_control_channel(process, *this, {"a", "b"}, "ticket");
-    is_rejected |= world.wait_for(channel->send_command({})).has_error(ErrorCode::kUnauthenticated);
+    EXPECT_FALSE(world.wait_for(channel->send_command({})));
+    EXPECT_TRUE(world.wait_for(channel->send_command({})).has_error(ErrorCode::kUnauthenticated));
   }
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_rejected) << "WRONG-103", "WRONG-103");
 }
 
 TEST_F(CoordinatorPoolTest, ErrorNamesTheUnreachableOrigin) {

@@ -220,9 +220,14 @@ Status ApiRouter::authenticate_request(Access access, ApiRequest& request) const
     return assign_result(authenticator_.verify_upload_token(request.http.headers),
                          request.upload_claims.emplace());
   }
-  if (access != Access::kTicket) return authenticator_.verify_api_key(request.http.headers);
+  if (access != Access::kTicket && access != Access::kCommandTicket)
+    return authenticator_.verify_api_key(request.http.headers);
   Result<pb::TicketClaims> claims = authenticator_.verify_ticket(request.http.headers);
   if (!claims) return claims.error();
+  if (access == Access::kTicket) {
+    const Status status = protocol::check_ticket_expiry(*claims, scheduler_.get_wall_time());
+    if (!status) return status;
+  }
   request.room_id = claims->room_id();
   request.ticket = std::move(*claims);
   return {};

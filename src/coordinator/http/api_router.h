@@ -58,7 +58,8 @@ struct ApiRequest {
 
 using ApiReply = Future<Result<http::Response>>;
 
-enum class Access { kApiKey, kTicket, kApiKeyOrLink, kUploadToken };
+/// With kCommandTicket, the room's primary checks the ticket's expiry.
+enum class Access { kApiKey, kTicket, kCommandTicket, kApiKeyOrLink, kUploadToken };
 
 struct Route {
   std::string method;

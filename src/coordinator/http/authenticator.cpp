@@ -70,9 +70,9 @@ Result<pb::TicketClaims> Authenticator::verify_ticket(const http::Headers& heade
   if (!token) return token.error();
   const auto signer =
       std::ranges::find_if(secrets_.begin(), secrets_.end() - 1, [&](const auto& secret) {
-        return static_cast<bool>(protocol::verify_ticket(secret, *token, WallTime()));
+        return static_cast<bool>(protocol::verify_ticket(secret, *token));
       });
-  return protocol::verify_ticket(*signer, *token, scheduler_.get_wall_time());
+  return protocol::verify_ticket(*signer, *token);
 }
 
 Status Authenticator::verify_link(std::string_view token, TakeId take_id) const {

@@ -20,6 +20,7 @@ class Authenticator {
                                                WallTime clock_origin) const;
 
   Status verify_api_key(const http::Headers& headers) const;
+  /// Does not check the expiry.
   Result<pb::TicketClaims> verify_ticket(const http::Headers& headers) const;
   /// Fails with kPermissionDenied if the link is valid, but for another take.
   Status verify_link(std::string_view token, TakeId take_id) const;

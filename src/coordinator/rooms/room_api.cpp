@@ -103,7 +103,7 @@ void RoomApi::add_routes(ApiRouter& router) {
   router.add_route({"POST", "/v1/rooms/{room_id}/commands", bind(&RoomApi::send_command)});
   router.add_route({"POST", "/v1/member/join", bind(&RoomApi::join_room), {}, Access::kTicket});
   router.add_route(
-      {"POST", "/v1/member/commands", bind(&RoomApi::send_command), {}, Access::kTicket});
+      {"POST", "/v1/member/commands", bind(&RoomApi::send_command), {}, Access::kCommandTicket});
   router.add_route({.method = "GET",
                     .path = "/v1/events",
                     .handler = bind(&RoomApi::list_events),
@@ -265,6 +265,7 @@ ApiReply RoomApi::send_command(ApiRequest request) {
   pb::RoomCommandRequest mixer_request;
   mixer_request.set_room_id(request.room_id);
   mixer_request.set_instance_id(*instance_id);
+  mixer_request.set_coordinator_unix_ms(to_unix_ms(environment_.scheduler.get_wall_time()));
   *mixer_request.mutable_command() = std::move(*command);
   if (request.ticket) *mixer_request.mutable_issuer() = *request.ticket;
   const Result<pb::RoomEvent> event = co_await room_router_.send_command(mixer_request);
