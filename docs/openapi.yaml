@@ -915,6 +915,7 @@ components:
         ranges: {type: array, items: {$ref: "#/components/schemas/FrameRun"}}
         frame_hash_sum: {$ref: "#/components/schemas/Id"}
         last_unlisted_frame: {$ref: "#/components/schemas/FrameRun"}
+        unplayed_frame_count: {type: integer, description: "Frames after a play or seek that the device's latency kept from being sung. Any makes the participant incomplete."}
     CaptureWindow:
       type: object
       description: The ticks at which one run of a member's app was allowed to sing.

@@ -1,4 +1,4 @@
-# MISS-11: a device with 900 ms of latency misses the start after a play or seek (not fixed)
+# MISS-11: a device with 900 ms of latency misses the start after a play or seek (reported)
 
 **Found by.** Known; shown by an independent tester, known bugs
 
@@ -16,3 +16,17 @@ late does. The stem is complete because it has every frame that was captured, an
 **Cost.** None.
 
 **Tests.** `tests/repro/known/high_latency_singer_misses_start.py` still fails.
+
+## Outcome
+
+The audio cannot exist: the singer never heard that part of the track, and a notice of at most 1 s cannot cover 1 s of device latency. What was wrong is that the stem called itself complete.
+The client now compares each captured frame's stamp with the room's stamp at that tick. If the room was in a later segment, it counts the frame in its declaration's `unplayed_frame_count`,
+which makes the participant incomplete. `cuckoo_get_device_status` gives the app the count at once.
+
+| Option | Result |
+|---|---|
+| Declare the positions as captured ranges | They would appear in `missing_ranges`, but a relaunch would report them as frames that the spool lost |
+| Count them for every device | A member who is told late during a fault would be incomplete too. That changes what `is_complete` promises after an outage; such a stem keeps its `holes` |
+| Count them from 200 ms of device latency (chosen) | The shortest notice is 450 ms and the longest supported round trip 180 ms, so a faster device misses a start only by a fault |
+
+Test: `OutageTest.StemIsIncompleteIfTheDeviceLatencyHidTheStartOfASegment`.

@@ -1,4 +1,4 @@
-# WRONG-83: a wrong rate was not reported if a timer delivered the callbacks (open)
+# WRONG-83: a wrong rate was not reported if a timer delivered the callbacks (a limit)
 
 **Found by.** Independent tester, privacy
 
@@ -19,3 +19,9 @@ Requiring gains in both halves of the period was not tried: a backlog that drain
 **Still open.** Neither a fast nor a slow card is reported. A slow one skips an expiry of the timer now and then, and an exact card that misses those callbacks makes the same calls at the same times.
 The expected failures are `SampleRateMonitorTest.ExpectedFailureWrong83FastDeviceWhoseCallbacksFollowATimer`, `ShouldReportAFastTimerDrivenDeviceInTime` and
 `TakesASlowTimerDrivenDeviceForOneThatMissesCallbacks`. `tests/repro/client/timer_driven_card_not_reported.py` shows it on real processes.
+
+## Outcome
+
+The cause cannot be known from the calls: a slow card makes those of an exact one that misses callbacks, and a fast one those of a backlog that drains. So no error is raised, and
+`cuckoo_get_device_status` reports the fact instead: `slip_ms`, the duration of all samples minus the elapsed time. The three expected failures are replaced by
+`SampleRateMonitorTest.SlipOfATimerDrivenDeviceIsExactToOneBlock`, which covers -5,000 to 5,000 ppm.

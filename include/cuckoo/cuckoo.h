@@ -217,6 +217,17 @@ typedef struct CuckooStatus {
 } CuckooStatus;
 
 void cuckoo_get_status(CuckooClient* client, CuckooStatus* status);
+
+typedef struct CuckooDeviceStatus {
+  /* The duration of all processed samples, minus the time since the first callback. It is exact to
+   * one block. A fast device raises it; a slow one, missed callbacks and stops lower it. */
+  double slip_ms;
+  /* 20 ms frames after a play or seek that this singer could not sing, because the device's latency
+   * exceeded the command's notice. Each makes its take incomplete. */
+  uint64_t unplayed_frame_count;
+} CuckooDeviceStatus;
+
+void cuckoo_get_device_status(CuckooClient* client, CuckooDeviceStatus* status);
 /* Returns "udp", or "tls" while UDP does not reach the mixer. The string is static. */
 const char* cuckoo_get_transport(const CuckooClient* client);
 /* For metered links: sends and receives each frame once, at about 100 kbit/s each way. On a lossy

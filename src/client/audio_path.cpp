@@ -39,6 +39,7 @@ bool AudioPath::process_block(Time callback_time, DeviceLatency latency,
   block_.latency = latency;
   if (const auto rate_hz = rate_monitor_.record_callback(callback_time, block_.index))
     wrong_sample_rate_hz_ = *rate_hz;
+  device_slip_.store(rate_monitor_.get_slip(), std::memory_order_relaxed);
 
   singer_.set_muted(was_muted_.exchange(false) || is_muted_ || timing.is_muted, block_);
   singer_.append_input(input);

@@ -36,6 +36,8 @@ class AudioPath {
   /// Network thread: the report that was last given to the session.
   [[nodiscard]] const session::AudioReport& get_audio_report() const { return sent_report_; }
 
+  /// Any thread. See SampleRateMonitor::get_slip().
+  [[nodiscard]] Duration get_device_slip() const { return device_slip_; }
   /// Any thread. A muted microphone sends and saves nothing.
   void set_muted(bool is_muted) {
     if (is_muted) was_muted_ = true;
@@ -68,6 +70,7 @@ class AudioPath {
   std::atomic<uint32_t> concealed_count_ = 0;
   /// 0 while the device's rate can be followed.
   std::atomic<double> wrong_sample_rate_hz_ = 0;
+  std::atomic<Duration> device_slip_{};
 
   session::AudioReport sent_report_;
 

@@ -92,7 +92,8 @@ CaptureReport CaptureSchedule::finish_frame(const Timing& timing, const DeviceBl
       .sung_at = block.get_sample_time(get_input_index(position)) - block.latency.input,
       .ready_at = get_send_time(block),
       .is_complete = !overlaps_frame(latency_gap_) &&
-                     std::ranges::none_of(get_output_map().get_recent_gaps(), overlaps_frame)};
+                     std::ranges::none_of(get_output_map().get_recent_gaps(), overlaps_frame),
+      .device_latency = block.latency.input + block.latency.output};
   ++tick_;
   skip_silent_frames();
   return report;

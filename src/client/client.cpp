@@ -17,6 +17,8 @@ constexpr Duration kMaxClockCorrection = 10ms;
 /// A lead is fixed for a whole song, so it must not follow a delay spike just before the play.
 constexpr Duration kMaxLeadGrowthPerFrame = 400us;
 constexpr Duration kMaxMidSongLeadMargin = 10ms;
+/// The shortest notice of a command covers a lower device latency on every supported link.
+constexpr Duration kMinUncoveredDeviceLatency = 200ms;
 
 }  // namespace
 
@@ -31,6 +33,11 @@ Client::Client(const ClientEnvironment& environment, const ClientOptions& option
                                        options.session)) {}
 
 void Client::submit_frame(const CaptureReport& frame) {
+  // A play or seek was announced while this frame's part of the backing track was in the device.
+  const Stamp room_stamp = timing_.timeline.get_stamp(frame.tick);
+  if (frame.device_latency >= kMinUncoveredDeviceLatency && room_stamp.is_recorded() &&
+      room_stamp.segment > frame.stamp.segment && session_->declare_unplayed_frame(room_stamp))
+    ++unplayed_frame_count_;
   if (session_->submit_frame({frame.tick, frame.stamp, frame.payload, frame.reduced_payload})) {
     observer_.on_frame_captured(frame);
   }

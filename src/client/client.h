@@ -33,6 +33,8 @@ class Client final : private session::SessionObserver {
   session::Session& get_session() { return *session_; }
   [[nodiscard]] const Timing& get_timing() const { return timing_; }
   void submit_frame(const CaptureReport& frame);
+  /// Of Session::declare_unplayed_frame(), over all takes.
+  [[nodiscard]] uint64_t get_unplayed_frame_count() const { return unplayed_frame_count_; }
   /// Reports that the sound card runs at `rate_hz`, which steering cannot follow.
   void report_wrong_sample_rate(double rate_hz);
   /// Adds what sending and receiving the next frame will touch.
@@ -78,6 +80,7 @@ class Client final : private session::SessionObserver {
   song_clock::DelayEstimator downlink_;
   std::shared_ptr<session::Session> session_;
   Status device_status_;
+  uint64_t unplayed_frame_count_ = 0;
 };
 
 }  // namespace cuckoo::client

@@ -19,6 +19,8 @@ struct CaptureReport {
   bool is_complete = true;
   /// See session::CapturedFrame.
   ByteSpan reduced_payload;
+  /// The sum of the device's input and output latency.
+  Duration device_latency{};
 };
 
 /// One period of playout. Ticks and stamps strictly increase.

@@ -23,7 +23,9 @@ class SampleRateMonitor {
   /// `sample_index` counts the samples of all earlier callbacks. Returns the real rate in Hz at the
   /// end of ten seconds in which it could not be followed.
   std::optional<double> record_callback(Time time, int64_t sample_index) {
-    if (!window_start_) window_start_ = {time, sample_index};
+    if (!window_start_) window_start_ = origin_ = {time, sample_index};
+    slip_ = audio::from_samples(static_cast<double>(sample_index - origin_.sample_index)) -
+            (time - origin_.time);
     const Duration elapsed = time - window_start_->time;
     if (elapsed < kWindowDuration) return std::nullopt;
     const double deviation = static_cast<double>(sample_index - window_start_->sample_index) /
@@ -34,6 +36,10 @@ class SampleRateMonitor {
     window_start_ = {time, sample_index};
     return window_count_ < deviations_.size() ? std::nullopt : find_wrong_rate();
   }
+
+  /// The duration of the samples so far, minus the time that they took. It shows a wrong rate that
+  /// record_callback() cannot tell from missed callbacks or from a backlog.
+  [[nodiscard]] Duration get_slip() const { return slip_; }
 
  private:
   struct Point {
@@ -98,6 +104,8 @@ class SampleRateMonitor {
     return false;
   }
 
+  Point origin_;
+  Duration slip_{};
   std::optional<Point> window_start_;
   std::array<double, 10> deviations_{};
   std::array<double, 30> history_{};

@@ -1,6 +1,5 @@
 #include "client/sample_rate_monitor.h"
 
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <functional>
@@ -70,10 +69,10 @@ TEST(SampleRateMonitorTest, IgnoresUnevenCallbacksAtAnExactRate) {
 }
 
 /// Like run_device(), for blocks of 10 ms that a timer of 10 ms delivers.
-double run_timer_driven_device(double rate_hz, int duration_s = 60) {
+double run_timer_driven_device(double rate_hz) {
   CallbackClock clock;
   SampleRateMonitor monitor;
-  for (int index = 0; index < duration_s * kSampleRate; index += 480) {
+  for (int index = 0; index < 60 * kSampleRate; index += 480) {
     const Time time(from_seconds(std::ceil(index / rate_hz * 100) / 100));
     if (const auto rate = monitor.record_callback(clock.filter_time(time, 480), index))
       return *rate;
@@ -81,28 +80,23 @@ double run_timer_driven_device(double rate_hz, int duration_s = 60) {
   return 0;
 }
 
-TEST(SampleRateMonitorTest, ExpectedFailureWrong83FastDeviceWhoseCallbacksFollowATimer) {
-  for (const double rate_hz : {48'100, 48'144, 48'240}) {
-    // The tolerance is one step in ten seconds.
-    const double reported_hz = run_timer_driven_device(rate_hz);
-    EXPECT_NONFATAL_FAILURE(EXPECT_NEAR(reported_hz, rate_hz, 50) << "WRONG-83", "WRONG-83");
+TEST(SampleRateMonitorTest, SlipOfATimerDrivenDeviceIsExactToOneBlock) {
+  for (const double rate_hz : {47'760, 47'856, 48'000, 48'100, 48'144, 48'240}) {
+    CallbackClock clock;
+    SampleRateMonitor monitor;
+    for (int index = 0; index < 60 * kSampleRate; index += 480) {
+      const Time time(from_seconds(std::ceil(index / rate_hz * 100) / 100));
+      monitor.record_callback(clock.filter_time(time, 480), index);
+      ASSERT_NEAR(to_milliseconds(monitor.get_slip()),
+                  1000 * (index / static_cast<double>(kSampleRate) - index / rate_hz), 10.1)
+          << rate_hz << " Hz, sample " << index;
+    }
   }
 }
 
 TEST(SampleRateMonitorTest, IgnoresATimerDrivenDeviceWithinTheLimit) {
   for (const double rate_hz : {47'976, 48'000, 48'024})
     EXPECT_EQ(run_timer_driven_device(rate_hz), 0);
-}
-
-// Expected failure (WRONG-83): the rate should be reported.
-TEST(SampleRateMonitorTest, TakesASlowTimerDrivenDeviceForOneThatMissesCallbacks) {
-  EXPECT_EQ(run_timer_driven_device(47'856), 0);
-}
-
-// Expected failure: the report is due after 10 s, and comes after 26 s.
-TEST(SampleRateMonitorTest, ShouldReportAFastTimerDrivenDeviceInTime) {
-  EXPECT_NONFATAL_FAILURE(EXPECT_NE(run_timer_driven_device(48'144, 12), 0) << "WRONG-83",
-                          "WRONG-83");
 }
 
 TEST(SampleRateMonitorTest, IgnoresAGradualCatchUpAfterAStall) {

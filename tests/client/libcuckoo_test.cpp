@@ -86,6 +86,22 @@ TEST_F(RealProcessLibraryTest, FollowsCommandsAndSavesNothingWhileMuted) {
   EXPECT_EQ(get_status().abandoned_frame_count, 0);
 }
 
+TEST_F(RealProcessLibraryTest, ReportsTheSlipOfADeviceThatRunsAhead) {
+  ASSERT_NO_FATAL_FAILURE(create_client(create_ticket("ana")));
+  const auto start_time = std::chrono::steady_clock::now();
+  for (int block = 0; block <= 1000; ++block) {
+    std::array<float, 480> samples{};
+    cuckoo_process_audio(client, nullptr, samples.data(), samples.size());
+  }
+  const Duration elapsed = std::chrono::steady_clock::now() - start_time;
+  CuckooDeviceStatus status;
+  cuckoo_get_device_status(client, &status);
+  // The callback clock can put the first callback no earlier, and the last no later.
+  EXPECT_GE(status.slip_ms, to_milliseconds(10s - elapsed));
+  EXPECT_LE(status.slip_ms, 10'000);
+  EXPECT_EQ(status.unplayed_frame_count, 0);
+}
+
 TEST_F(RealProcessLibraryTest, SendsSongAndMemberCommands) {
   start_client(create_ticket("ben"));
   wait_for_event(CUCKOO_EVENT_JOINED);

@@ -6,6 +6,7 @@
 #include "client/spool/spool.h"
 #include "cluster/keys.h"
 #include "coordinator/export/stem_packets.h"
+#include "emulation/recorded_performer.h"
 #include "emulation/virtual_member.h"
 #include "harness/load/fault_injector.h"
 #include "protocol/capture.h"
@@ -14,12 +15,13 @@
 namespace cuckoo::test {
 namespace {
 
-/// A singer's app, with the production client and a spool on `storage`, or in memory.
+/// A singer's app, with the production client and a spool on `storage`, or in memory. With
+/// `sound_card`, it runs the whole audio path.
 class Phone final : public client::ClientObserver, private PathSender {
  public:
   Phone(simulator::Simulation& simulation, simulator::SimulatedCluster& cluster,
         const load::ClusterAccess& access, const std::string& user_id, const std::string& ticket,
-        spool::SpoolStorage* storage)
+        spool::SpoolStorage* storage, std::optional<emulation::SoundCardOptions> sound_card = {})
       : node(simulation, user_id),
         network_(simulation.network),
         socket_(network_, node.process),
@@ -27,12 +29,14 @@ class Phone final : public client::ClientObserver, private PathSender {
         channel_(api_client::create_control_channel(node.process, http_client_,
                                                     access.coordinator_addresses, ticket)),
         spool_(spool::create_spool(node.process, node.random, *channel_, {.storage = storage})) {
-    member_ = emulation::create_preencoded_member(
-        {node.process, node.random, *this, *channel_, *spool_, *this}, {}, {},
-        [this](Tick tick, Stamp) {
-          payload_ = fmt::format("\xf8{} {}", node.process.get_host(), tick);
-          return as_byte_span(payload_);
-        });
+    const client::ClientEnvironment environment{node.process, node.random, *this,
+                                                *channel_,    *spool_,     *this};
+    const auto make_payload = [this](Tick tick, Stamp) {
+      payload_ = fmt::format("\xf8{} {}", node.process.get_host(), tick);
+      return as_byte_span(payload_);
+    };
+    member_ = sound_card ? emulation::create_audio_member(environment, {}, *sound_card, performer_)
+                         : emulation::create_preencoded_member(environment, {}, {}, make_payload);
     socket_.set_handler([this](const SocketAddress& source, ByteSpan datagram) {
       if (!drops_downlink) member_->get_session().receive_datagram(source, datagram);
     });
@@ -70,6 +74,7 @@ class Phone final : public client::ClientObserver, private PathSender {
   std::unique_ptr<session::ControlChannel> channel_;
   std::shared_ptr<spool::Spool> spool_;
   std::string payload_;
+  emulation::RecordedPerformer performer_{std::vector<float>(), std::vector<float>()};
   std::shared_ptr<emulation::VirtualMember> member_;
 };
 
@@ -736,6 +741,69 @@ TEST_F(OutageTest, LeaveWithAnExpiredTicketFreesTheSeat) {
   EXPECT_EQ(world.wait_for(backend.get_room(take_id.room_id))->members_size(), 2);
   apply_command(pb::COMMAND_STOP);
   expect_whole_stem(read_finished_take(), cy, 8s);
+}
+
+TEST_F(OutageTest, LeaveWithAnExpiredTicketFreesTheSeatBesideASilentCoordinator) {
+  for (size_t index = 0; index < access.coordinator_addresses.size(); ++index) {
+    Phone& cy = add_phone(fmt::format("cy-{}", index), 3s);
+    world.run_for(4s);
+    std::set<std::string> silent_hosts;
+    for (size_t other = 0; other < access.coordinator_addresses.size(); ++other) {
+      if (other != index)
+        silent_hosts.insert(load::NodeRef{load::Role::kCoordinator, other}.get_id());
+    }
+    simulation.network.add_partition({cy.node.process.get_host()}, silent_hosts);
+    cy.leave_room();
+    ASSERT_TRUE(world.run_until([&] { return cy.end_status.has_value(); }, 20s));
+    EXPECT_TRUE(*cy.end_status) << cy.end_status->error().message;
+    EXPECT_EQ(world.wait_for(backend.get_room(take_id.room_id))->members_size(), 2);
+  }
+}
+
+TEST_F(OutageTest, ACommandsTicketExpiresByTheMixersClocksAndNotByACoordinators) {
+  const std::string ticket = create_ticket("ana", 10s);
+  const auto send_command = [&](const std::string& origin) {
+    const http::Request request{"POST",
+                                "/v1/member/commands",
+                                {{"authorization", "Bearer " + ticket}},
+                                R"({"kind":"set_ready","flag":true})"};
+    return world.wait_for(http_client.send_request(origin, request, 5s))->status;
+  };
+  const std::string primary = world.wait_for(backend.get_room(take_id.room_id))->primary();
+  const workload::Fault forward{.action = workload::FaultAction::kJumpClock, .jump_s = 86'400};
+  const workload::Fault backward{.action = workload::FaultAction::kJumpClock, .jump_s = -86'400};
+  ASSERT_TRUE(cluster.apply_fault(forward, {{load::Role::kCoordinator, 0},
+                                            {load::Role::kMixer, std::stoul(primary.substr(6))}}));
+  ASSERT_TRUE(cluster.apply_fault(backward, {{load::Role::kCoordinator, 1}}));
+  world.run_for(3s);
+  for (const std::string& origin : access.coordinator_addresses)
+    EXPECT_EQ(send_command(origin), 200) << origin;
+  world.run_for(8s);
+  for (const std::string& origin : access.coordinator_addresses)
+    EXPECT_EQ(send_command(origin), 401) << origin;
+}
+
+TEST_F(OutageTest, StemIsIncompleteIfTheDeviceLatencyHidTheStartOfASegment) {
+  for (const Duration latency : {150ms, 450ms}) {
+    const std::string user_id = std::to_string(latency / 1ms);
+    phones.emplace_back(simulation, cluster, access, user_id, create_ticket(user_id), nullptr,
+                        emulation::SoundCardOptions{.latency = {latency, latency}});
+  }
+  world.run_for(3s);
+  sing_for(3s);
+  seek_to(500);
+  world.run_for(3s);
+  apply_command(pb::COMMAND_STOP);
+  const api::Take take = read_finished_take();
+  expect_whole_stem(take, phones[2], 5s);
+  const pb::Participant& participant = get_participant(take, "450");
+  std::map<Stamp, std::string> holes = read_stem("150");
+  for (const auto& [stamp, payload] : read_stem("450")) holes.erase(stamp);
+  const size_t hole_count = holes.size();
+  EXPECT_GT(hole_count, 20);
+  EXPECT_EQ(participant.declarations(0).unplayed_frame_count(), hole_count);
+  EXPECT_FALSE(participant.is_complete());
+  EXPECT_FALSE(take.is_complete());
 }
 
 TEST_F(OutageTest, SessionEndsIfTheDeviceGoesOfflineBeforeAMixerHasAnswered) {

@@ -253,6 +253,10 @@ void cuckoo_get_status(CuckooClient* client, CuckooStatus* status) {
   *status = client->get_status();
 }
 
+void cuckoo_get_device_status(CuckooClient* client, CuckooDeviceStatus* status) {
+  *status = client->get_device_status();
+}
+
 CuckooResult cuckoo_create_calibration(int sample_rate_hz, int output_channel_count,
                                        CuckooCalibration** calibration) try {
   *calibration = nullptr;

@@ -101,6 +101,14 @@ CuckooStatus ThreadedClient::get_status() {
   return future.get();
 }
 
+CuckooDeviceStatus ThreadedClient::get_device_status() {
+  const auto count = std::make_shared<std::promise<uint64_t>>();
+  std::future<uint64_t> future = count->get_future();
+  loop_.post_callback([this, count] { count->set_value(client_->get_unplayed_frame_count()); });
+  return {.slip_ms = to_milliseconds(audio_path_.get_device_slip()),
+          .unplayed_frame_count = future.get()};
+}
+
 void ThreadedClient::set_data_saver(bool is_enabled) {
   loop_.post_callback([this, is_enabled] { client_->get_session().set_data_saver(is_enabled); });
 }

@@ -23,6 +23,7 @@ class ThreadedClient {
   void leave_room();
   Status send_command(const pb::Command& command);
   CuckooStatus get_status();
+  CuckooDeviceStatus get_device_status();
   [[nodiscard]] const char* get_transport_name() const { return transport_name_; }
   void set_data_saver(bool is_enabled);
   EventQueue& get_events() { return events_; }

@@ -90,6 +90,14 @@ class RoomSession final : public Session, public std::enable_shared_from_this<Ro
     return true;
   }
 
+  bool declare_unplayed_frame(Stamp stamp) override {
+    if (!is_active() || is_leaving_ || member_.is_muted() || is_past_song_end(stamp) ||
+        !recorder_.accepts_stamp(stamp))
+      return false;
+    recorder_.add_unplayed_frame(stamp);
+    return true;
+  }
+
   void set_audio_report(const AudioReport& report) override { media_.set_audio_report(report); }
   void set_data_saver(bool is_enabled) override { media_.get_traffic().set_data_saver(is_enabled); }
   [[nodiscard]] size_t get_reduced_payload_bytes() const override {

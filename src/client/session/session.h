@@ -133,6 +133,9 @@ class Session {
   /// too) and the member is an unmuted singer who is not leaving. A frame past its song's end is
   /// only mixed, and gives false too.
   virtual bool submit_frame(const CapturedFrame& frame) = 0;
+  /// The singer could not sing `stamp`, because the device's latency kept its backing track from
+  /// being played. That makes the stem incomplete. Returns false if no frame was due at `stamp`.
+  virtual bool declare_unplayed_frame(Stamp stamp) = 0;
   /// The size of the CapturedFrame::reduced_payload that the uplink needs now; 0 for none.
   [[nodiscard]] virtual size_t get_reduced_payload_bytes() const = 0;
   virtual void set_audio_report(const AudioReport& report) = 0;

@@ -29,6 +29,8 @@ class TakeRecorder {
   [[nodiscard]] bool accepts_stamp(Stamp stamp) const;
   /// Requires accepts_stamp().
   void add_frame(const CapturedFrame& frame);
+  /// Requires accepts_stamp(), and a recorded stamp.
+  void add_unplayed_frame(Stamp stamp) { find_take(stamp.take_number)->add_unplayed_frame(); }
 
   /// Declares the takes for which no frame can follow `min_capture_stamp`, and releases those that
   /// the mixers no longer write.

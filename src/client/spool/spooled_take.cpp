@@ -179,6 +179,12 @@ void SpooledTake::add_frame(Stamp stamp, ByteSpan payload) {
   check_durability();
 }
 
+void SpooledTake::add_unplayed_frame() {
+  pb::CaptureDeclaration& declaration = *checkpoint_.mutable_declaration();
+  declaration.set_unplayed_frame_count(declaration.unplayed_frame_count() + 1);
+  has_changed_ = true;
+}
+
 void SpooledTake::close_take() {
   if (std::exchange(is_closed_, true)) return;
   checkpoint_.set_is_final(true);

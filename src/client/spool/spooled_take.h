@@ -48,6 +48,8 @@ class SpooledTake {
 
   /// Requires !is_closed(), and a stamp above all earlier ones.
   void add_frame(Stamp stamp, ByteSpan payload);
+  /// Requires !is_closed(). See CaptureDeclaration::unplayed_frame_count.
+  void add_unplayed_frame();
   /// Makes the declaration final.
   void close_take();
   /// A mixer has saved the frame, or with a declaration's stamp, the declaration.
