@@ -14,3 +14,6 @@ target_link_libraries(store_benchmark PRIVATE cuckoo_store_process)
 
 add_executable(udp_io_benchmark udp_io_benchmark.cpp)
 target_link_libraries(udp_io_benchmark PRIVATE CLI11::CLI11 cuckoo_platform_server)
+
+add_executable(event_feed_benchmark event_feed_benchmark.cpp)
+target_link_libraries(event_feed_benchmark PRIVATE CLI11::CLI11 cuckoo_coordinator cuckoo_real_etcd)

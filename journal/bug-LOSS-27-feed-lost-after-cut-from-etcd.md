@@ -1,4 +1,4 @@
-# LOSS-27: a long cut of all coordinators from etcd erased the event feed (partly fixed)
+# LOSS-27: a long cut of all coordinators from etcd erased the event feed (fixed)
 
 **Found by.** An independent tester, operator's tools.
 
@@ -78,3 +78,8 @@ etcd's quota limits its history. An independent review noted that C16 needs only
 That would cover both remaining cases, and was not attempted.
 
 **Rejected.** etcd's retention by revision count. Each store writes once a second, so it would only move the limit, and a returning watch would make etcd read that history while writes wait.
+
+## Outcome
+
+Events are now keys that commit with their change, so neither compaction nor a restart loses one ([durable-events.md](durable-events.md)). Everything above is deleted.
+Tests: `EventFeedTest.CommandsDuringALongCutOfAllCoordinatorsFromEtcdKeepTheirEvents` and `CursorSurvivesIfTheOnlyConnectedIndexerRestartsAfterCompacting`.

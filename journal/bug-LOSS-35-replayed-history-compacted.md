@@ -1,4 +1,4 @@
-# LOSS-35: indexers compacted the history that they were replaying (partly fixed)
+# LOSS-35: indexers compacted the history that they were replaying (fixed)
 
 **Found by.** An independent tester, recorded histories.
 
@@ -31,3 +31,8 @@ Each change aborts the watch, mostly before its first response. The prototype wa
 
 A response holds up to 1,000 revisions of any size. One above the client's limit on a gRPC message ended the watch at every attempt. Watches now ask etcd for fragments, and join them.
 See `RealProcessEtcdWatchTest.ResponseLargerThanAGrpcMessageArrivesWhole`.
+
+## Outcome
+
+No event depends on the history any more, so a watch that has missed over 2,000 revisions lists the keys instead of replaying ([durable-events.md](durable-events.md)).
+Tests: `PrefixMirrorTest.ListsAgainInsteadOfReplayingALongHistory` and `EventFeedTest.CommandsDuringALongCutOfAllCoordinatorsFromEtcdKeepTheirEvents`.

@@ -1,4 +1,4 @@
-# LOSS-43: cursors conflict between releases if etcd is replaced during the upgrade (open, no fix is possible)
+# LOSS-43: cursors conflict between releases if etcd is replaced during the upgrade (gone)
 
 **Found by.** An independent tester, upgrade.
 
@@ -10,3 +10,8 @@
 Refusing it tells the reader to list the rooms. The refusal of a cursor with an offset is in the binary of f00763d.
 
 **Tests.** `EventFeedTest.KnownIssueCursorOfAnEarlierReleaseIsRefusedInANewHistory` is the expected failure, and `tests/repro/operator/cursor_conflict_in_upgrade.py` shows it on real processes.
+
+## Outcome
+
+Coordinators of two releases no longer run together. A cursor of an earlier release gets one `conflict`, which is true: its events were only in memory
+([durable-events.md](durable-events.md)). Test: `EventFeedTest.ForeignCursorIsAConflictAndAMalformedOneIsInvalid`.

@@ -11,7 +11,7 @@ namespace {
 
 /// etcd visits all remaining keys for each page, and a long outage leaves a key for each command.
 constexpr size_t kEventListingPageSize = 5000;
-/// Together, these merge up to 10,000 keys a second. The peak writes 2,500.
+/// Together, these merge up to 9,600 keys a second. The peak writes 2,500.
 constexpr Duration kLogMaintenanceInterval = 100ms;
 constexpr size_t kMaxConcurrentRewrites = 16;
 constexpr Duration kHistoryCompactionInterval = 60s;

@@ -348,7 +348,8 @@ TEST_F(StoredEventsTest, RandomFaultsLoseNoEventAndRestoreNoErasedUser) {
   simulation_.network.heal_partition(*partition);
   world_.run_for(10s);
   for (size_t index = 0; index < nodes_.size(); ++index) EXPECT_EQ(*list_user_ids(index), expected);
-  EXPECT_LT(list_segments().size(), expected.size() / 64 + 64);
+  EXPECT_LT(list_segments().size(), expected.size() / EventLog::kMaxTransactionKeyCount +
+                                        EventLog::kMaxTransactionKeyCount);
 }
 
 }  // namespace

@@ -16,8 +16,8 @@ namespace cuckoo::coordinator {
 class EventLog {
  public:
   static constexpr size_t kDefaultCapacity = 500'000;
-  /// The most operations that etcd accepts in a transaction of a full batch of commits.
-  static constexpr size_t kMaxTransactionKeyCount = 64;
+  /// In a full batch of commits, etcd accepts 64 conditions or operations per transaction.
+  static constexpr size_t kMaxTransactionKeyCount = 60;
 
   /// plan_trim() keeps the newest `capacity` events.
   explicit EventLog(size_t capacity = kDefaultCapacity) : capacity_(capacity) {}

@@ -104,5 +104,25 @@ TEST_F(EventLogTest, TrimKeepsTheCapacityAndEveryEventAfterTheStartRevision) {
   EXPECT_EQ(load_log().get_start_revision(), log_.get_start_revision());
 }
 
+TEST_F(EventLogTest, ErasureTakesFarLessTimeThanReadingEveryEvent) {
+  std::vector<cluster::WatchEvent> listing;
+  for (cluster::Revision revision = 1; revision <= 100'000;) {
+    pb::EventSegment segment;
+    for (int index = 0; index < 50; ++index, ++revision) {
+      pb::EventBatch& batch = *segment.add_batches();
+      batch.set_revision(revision);
+      batch.add_events()->mutable_command()->set_user_id("user-" + std::to_string(revision));
+    }
+    listing.push_back({{cluster::kEventSegmentPrefix + std::to_string(revision),
+                        segment.SerializeAsString(), revision}});
+  }
+  const std::clock_t start_time = std::clock();
+  log_.apply_changes(listing);
+  const std::clock_t erasure_time = std::clock();
+  // As a part of every other id, the first one defeats a search of the events' bytes.
+  EXPECT_EQ(log_.plan_erasure({"user", "user-1"}, 100'000, 10).size(), 1);
+  EXPECT_LT(std::clock() - erasure_time, (erasure_time - start_time) / 3);
+}
+
 }  // namespace
 }  // namespace cuckoo::coordinator
