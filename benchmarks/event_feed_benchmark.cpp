@@ -6,7 +6,7 @@
 
 #include "app/config/etcd_connection.h"
 #include "cluster/feed_events.h"
-#include "cluster/keys.h"
+#include "cluster/prefix_split.h"
 #include "coordinator/events/event_log.h"
 #include "platform/tcp.h"
 #include "tests/platform/real_etcd.h"
@@ -104,13 +104,18 @@ class FeedBenchmark {
   }
 
   Future<Status> list_events() {
-    for (cluster::RangeRequest request{.prefix = cluster::kEventPrefix, .limit = 5000};;) {
-      const Result<cluster::RangePage> page = co_await watch_store_.get_range(request);
-      if (!page) co_return page.error();
-      if (!page->has_more) co_return Status();
-      request.revision = page->revision;
-      request.start_after = page->entries.back().key;
+    Revision revision = 0;
+    for (const std::string& prefix : cluster::split_prefix(cluster::kEventPrefix)) {
+      for (cluster::RangeRequest request{.prefix = prefix, .limit = 5000};;) {
+        request.revision = revision;
+        const Result<cluster::RangePage> page = co_await watch_store_.get_range(request);
+        if (!page) co_return page.error();
+        revision = page->revision;
+        if (!page->has_more) break;
+        request.start_after = page->entries.back().key;
+      }
     }
+    co_return Status();
   }
 
   Future<Status> replay_history() {

@@ -4,6 +4,7 @@
 #include <charconv>
 
 #include "cluster/keys.h"
+#include "cluster/prefix_split.h"
 
 namespace cuckoo::cluster {
 namespace {
@@ -136,12 +137,14 @@ Future<Result<std::string>> PrefixMirror::read_history_id() {
 Future<Status> PrefixMirror::list_prefix(std::string history_id) {
   std::vector<WatchEvent> events;
   auto unlisted_keys = key_revisions_;
-  RangeRequest request{.prefix = prefix_, .limit = page_size_};
-  for (bool has_more = true; has_more;) {
+  RangeRequest request{.limit = page_size_};
+  for (std::vector<std::string> prefixes = split_prefix(prefix_); !prefixes.empty();) {
+    if (std::exchange(request.prefix, prefixes.back()) != prefixes.back())
+      request.start_after.clear();
     Result<RangePage> page = co_await environment_.key_value_store.get_range(request);
     if (!page) co_return page.error();
     request.revision = page->revision;
-    has_more = page->has_more;
+    if (!page->has_more) prefixes.pop_back();
     for (KeyValue& entry : page->entries) {
       request.start_after = entry.key;
       const auto known = unlisted_keys.extract(entry.key);
