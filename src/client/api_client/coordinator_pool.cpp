@@ -123,6 +123,11 @@ class CoordinatorPool::Call : public std::enable_shared_from_this<Call> {
       may_have_effect_ |= error.code == ErrorCode::kUnknownOutcome;
       error.message = fmt::format("{}: {}", pool_->origins[origin_index], error.message);
       if (!is_answered_) {
+        if (response && error.code == ErrorCode::kUnknownOutcome && policy_.rejection_delay > 0s) {
+          pool_->scheduler.schedule_at(
+              start_time_ + policy_.rejection_delay,
+              [call = shared_from_this()] { call->promise_.resolve(*call->error_); });
+        }
         // A coordinator's own error says more than a failure to reach another one.
         if (response || !error_) error_ = std::move(error);
         if (start_attempt()) return;

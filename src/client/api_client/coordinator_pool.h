@@ -19,6 +19,7 @@ struct RetryPolicy {
   /// Reports an error other than kUnknownOutcome only once no attempt can still take effect.
   bool requires_certain_rejection = false;
   /// Until this time into the call, a rejection waits for other attempts, which can still succeed.
+  /// If it is set, so does a response with kUnknownOutcome, and no longer.
   Duration rejection_delay{};
   /// For a request whose answer depends on a coordinator's clock: treats kConflict like
   /// kUnavailable, and after another refusal that is not final, starts the next call at the next

@@ -115,6 +115,13 @@ TEST_F(AdmissionTest, AnswersWithinASecondWithoutEtcd) {
   EXPECT_EQ(offer_rooms(40, ErrorCode::kUnknownOutcome), 0);
 }
 
+TEST_F(AdmissionTest, AnswersWithinASecondWithoutEtcdBesideASilentCoordinator) {
+  start_mixers({80, 80});
+  simulation.etcd.kill_all_members();
+  coordinators[origins[1]]->node.process.pause();
+  EXPECT_EQ(offer_rooms(80, ErrorCode::kUnknownOutcome), 0);
+}
+
 TEST_F(AdmissionTest, SlowEtcdShedsRequestsBeforeTheyWrite) {
   start_mixers(std::vector<uint32_t>(30, 2000));
   simulation.etcd.set_commit_delay(100ms);
