@@ -527,15 +527,17 @@ components:
         payload: {type: string, contentEncoding: base64, description: An Opus packet.}
     ClusterStatus:
       type: object
-      required: [nodes, seat_capacity, reserved_seats, room_count, member_count, takeover_count,
-                 unreachable_room_count, refusal_reason, is_stale]
+      description: An optional count is absent while the coordinator does not know it.
+      required: [nodes, seat_capacity, reserved_seats, member_count, refusal_reason, is_stale]
       properties:
         nodes: {type: array, items: {$ref: "#/components/schemas/Node"}}
         seat_capacity: {type: integer}
         reserved_seats: {type: integer}
         room_count: {type: integer}
         member_count: {type: integer}
-        takeover_count: {type: integer, format: int64, description: Since the cluster was created.}
+        takeover_count: {type: integer, format: int64, description: Never falls within an incarnation.}
+        incarnation: {type: integer, format: int64, description: Rises at each `cuckoo cluster recover`.}
+        required_action: {type: string, description: Names the command without which etcd is not used.}
         unreachable_room_count: {type: integer, description: Rooms whose primary does not answer.}
         refusal_reason: {type: string, description: Not empty while a room of 8 seats is refused.}
         is_stale: {type: boolean, description: The coordinator cannot reach etcd.}

@@ -16,3 +16,5 @@
 **What remains.** No group moves until one of the two stores is back or its loss is accepted (`Placement.KnownIssueNoGroupMovesAfterALossOfEtcdAndTwoStoresOfOneGroup`). The two may
 know a later map, in which their group has moved. Confirming on a majority of stores would lock that map out, and they would then vote for takes that they have handed over. Moving only the
 groups that have a quorum needs a merge of two maps, group by group, which was not built.
+
+**Outcome.** Fixed by [cluster-incarnation.md](cluster-incarnation.md): `cuckoo cluster recover --accept-missing-quorum` starts an incarnation with an ordinary map, so the other groups move.

@@ -9,3 +9,5 @@
 **Fix.** Not reached. The runbook now stops all old members first. Doing so and repeating the rejoin worked in the tester's one attempt.
 
 **Test.** `tests/repro/operator/rejoin_beside_old_member.py` is the expected failure.
+
+**Outcome.** etcd sorts the peer URLs and takes the first answer, and it requires every member in `--initial-cluster`, so the old member cannot be left out. The command now asks each peer URL for its cluster id first, and fails at once with the old member's URL, having changed nothing.

@@ -20,3 +20,5 @@ the roster and the totals back to a new etcd. A store of the placement map is li
 coordinators.
 Nothing else has them. An independent review noted that the stores or mixers, which survive this fault, could be sent the totals and the roster. That was not attempted.
 `StatusTest.KnownIssueTakeoverCountIsLostWithEtcdAndAllCoordinators` is the expected failure.
+
+**Outcome.** The count and the roster now belong to one incarnation, which the status names ([cluster-incarnation.md](cluster-incarnation.md)). The code that wrote them back is deleted.

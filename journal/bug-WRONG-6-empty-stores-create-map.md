@@ -66,3 +66,5 @@ receives the same messages in both. In run 1 they must form a cluster (O21), ans
 `Placement.IntactStoresHandTheirTakesToAMapThatEmptyOnesCreated` and `KnownIssueErasureUnderAMapThatEmptyStoresCreatedIsVoid` are the expected failures. `KnownIssueDisksWithoutClusterIdsNeedAnOperatorInANewMap` stands for disks of f00763d, with disks that today's code wrote without cluster ids. The intact stores hand their takes over when they start.
 
 **State: no fix is possible** for that run, nor for three old backups that start first. A node whose state directory is unwritable counts as a new machine, and warns about it.
+
+**Outcome.** Fixed by [cluster-incarnation.md](cluster-incarnation.md): only `cuckoo cluster init` permits a first map, and `cuckoo cluster recover` waits for every store that the operator names. The markers, the setting and unconfirmed maps are deleted.

@@ -23,3 +23,5 @@ but the peers know this coordinator's. A file on each coordinator would give a r
 No fix is possible for a coordinator that missed a takeover and is cut from every node: the field is required, and O9 requires an answer.
 An independent review noted that a file per coordinator, or a count that mixers or stores send back, would cover the other cases. That was not attempted.
 `StatusTest.KnownIssueTakeoverCountFallsAfterARestartWithoutEtcd` is the expected failure.
+
+**Outcome.** Fixed: `takeover_count` and the room counts are optional, and absent while they are not known ([cluster-incarnation.md](cluster-incarnation.md)). The notices between coordinators are deleted.

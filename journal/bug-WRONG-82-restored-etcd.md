@@ -83,3 +83,5 @@ The `KnownIssue` cases of the two suites are the expected failures.
 **Erasures stay incomplete beside an idle room.** An independent tester of the fixes found this regression: after a restore, an indexer that started since reports every erasure as incomplete
 until each live room of the backup has had a command or has closed. It stays, because the earlier code reported a complete erasure that was then undone. Having each primary rewrite its record after a restore was not attempted.
 `tests/repro/history/restored_idle_room_blocks_erasures.py` shows it.
+
+**Outcome.** A restored etcd is no longer used at all ([cluster-incarnation.md](cluster-incarnation.md)). Every case above ends in an error that names `cuckoo cluster recover`. That page states the one limit.

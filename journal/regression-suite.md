@@ -23,8 +23,8 @@ A program checked that each named test exists.
 | `overload/xdp_stall_blocks_other_thread.py` | CHECK-4 | Tool: `measure_xdp_thread_isolation.py` |
 | `client/unmute_while_device_stopped.py` | HANG-1 | Covered by `TakeEndTest.FrameFromBeforeAnUnmuteIsNotRecorded` |
 | `known/unsettled_singer_blocks_take.py` | HANG-1 | Covered by `UnsettledSingerTest.DelaysTheSealOnlyWhileItMayHaveABacklogOfThatTake` |
-| `operator/foreign_disk_replaces_placement_map.py` | HANG-2 | Covered by `Placement.DiskOfAnotherClusterIsRefusedAndKeepsItsTakes` |
-| `operator/old_placement_map_wins_after_etcd_loss.py` | HANG-2 | Covered by `Placement.OldMapOfARestoredDiskDoesNotOutrankTheCurrentOne` |
+| `operator/foreign_disk_replaces_placement_map.py` | HANG-2 | Covered by `ForeignDisk.IsRefusedAndKeepsItsTakes` |
+| `operator/old_placement_map_wins_after_etcd_loss.py` | HANG-2 | Covered by `ClusterRecovery.WaitsForEveryNamedStoreSoOldBackupsHideNoTake` |
 | `client/closed_log_pipe_kills_app.py` | HANG-3 | Covered by `LibraryLogDeathTest.AClosedPipeDoesNotKillTheApp` |
 | `mixer/hung_control_thread_keeps_room.py` | HANG-3 | Covered by `MixThreadPairTest.HealthExpiresWhileTheControlThreadHangs` |
 | `platform/blocked_log_pipe_stalls_room.py` | HANG-3 | Covered by `LoggingDeathTest.AFullPipeBlocksNeitherLoggingNorTheExit` |
@@ -63,7 +63,7 @@ A program checked that each named test exists.
 | `history/erasures_stall_indexers.py` | HANG-29 | Tool: `measure_erasures_in_a_full_feed.py` |
 | `operator/replaced_mixer_keeps_idle_rooms.py` | HANG-30 | Covered by `DuplicateIdTest.MixerHandsOverItsRoomsOnceAnotherProcessKeepsItsId` |
 | `operator/moved_stores_unreachable.py` | HANG-31 | Covered by `Placement.StoresThatReturnAtAnUnreachableAddressGetNoGroups` |
-| `operator/rotated_secret_refuses_own_disks.py` | HANG-32 | Covered by `Placement.StoresThatOnceMissedTheirMountsAcceptTheirDisksAfterASecretRotation` |
+| `operator/rotated_secret_refuses_own_disks.py` | HANG-32 | Covered by `ClusterRecovery.EmptyStoresFormNoClusterWithoutACommand` |
 | `known/duplicate_id_damages_intact_store.py` | HANG-33 | Withdrawn: a restart beside a dead store needs no operator (S14) |
 | `known/obsolete_mark_damages_rebuilt_store.py` | HANG-34 | Withdrawn: a restart beside a dead store needs no operator (S14) |
 | `store/add_equal_stores_to_full_cluster.py` | HANG-35 | Covered by `Placement.AddedStoresOfEqualSizeLeaveNoGroupWithTwoFullReplicas` |
@@ -72,7 +72,7 @@ A program checked that each named test exists.
 | `history/partition_defers_singing_rooms.py` | HANG-37 | Covered by `Admission.RoomWithoutSeatsKeepsTheTakeAndSeatOfAMemberWhoTriesToJoin` |
 | `client/thread_limit_aborts_app.py` | HANG-38 | Covered by `DiskQueueTest.DestructionDrainsWhileThreadsAreRefused`, `LibraryLogDeathTest.ARefusedThreadDoesNotAbortTheApp` |
 | `operator/unconfirmed_map_blocks_unrelated_takes.py` | HANG-39 | Withdrawn: a new, lost or restored etcd is handled without a command |
-| `operator/foreign_disk_after_etcd_loss.py` | HANG-40 | Covered by `Placement.DiskOfAnotherClusterUnderAStoresIdYieldsAfterALossOfEtcd` |
+| `operator/foreign_disk_after_etcd_loss.py` | HANG-40 | Covered by `ClusterRecovery.ForcedRecoveryUndoesAnInitializationByMistake` |
 | `known/request_gate_stays_closed.py` | HANG-41 | Ported to `test_outdated_stores.py::test_store_answers_after_a_stall_without_etcd_mixers_and_one_peer` |
 | `platform/closed_terminal_aborts_sing.py` | HANG-42 | Ported to `test_command_io_errors.py::test_sing_exits_in_order_when_its_terminal_closes` |
 | `known/stale_mark_damages_restarted_store.py` | HANG-45 | Ported to `test_outdated_stores.py::test_mixer_that_slept_through_a_rebuild_does_not_discredit_the_rebuilt_store` |
@@ -332,7 +332,7 @@ A program checked that each named test exists.
 | `mixer/take_and_room_limits.py` | WRONG-37 | Covered by `RoomLimitTest.EveryAdmittedRunCanDeclareAndUnmute`, `RoomLimitTest.SingerLimitCountsOnlySingers`, `RoomLimitTest.RemovedUserCanBeRemovedAgainAtTheLimit`; ported to `test_song_end.py::test_nothing_past_the_end_is_saved_after_a_seek_to_the_last_frames` |
 | `privacy/repeated_removal_refused_at_limit.py` | WRONG-37 | Covered by `RoomLimitTest.RemovedUserCanBeRemovedAgainAtTheLimit` |
 | `privacy/singer_limit_misapplied.py` | WRONG-37 | Covered by `RoomLimitTest.SingerLimitCountsOnlySingers` |
-| `operator/status_forgets_after_etcd_loss.py` | WRONG-38 | Covered by `StatusTest.DeadNodesAndTakeoverCountOutliveEtcd` |
+| `operator/status_forgets_after_etcd_loss.py` | WRONG-38 | Covered by `StatusTest.CountAndDeadNodesBelongToOneIncarnation` |
 | `operator/status_stale_with_slow_etcd.py` | WRONG-38 | Covered by `StatusTest.IsStaleWhileTheStoresStatesCannotBeRead` |
 | `store/failed_store_shown_as_drained.py` | WRONG-38 | Ported to `test_store_faults.py::test_store_with_failing_writes_is_not_shown_as_drained` |
 | `operator/status_hides_full_etcd.py` | WRONG-39 | Ported to `test_stalled_etcd.py::test_status_names_etcd_while_its_quota_is_exceeded` |
@@ -362,12 +362,12 @@ A program checked that each named test exists.
 | `api/incomplete_backing_accepted.py` | WRONG-65 | Covered by `AudioFileTest.RefusesATruncatedMp4WithALateTrack`, `AudioFileTest.OtherBytesMayFollowOnlyTheEndOfAnOggStream` |
 | `history/creation_retry_without_etcd.py` | WRONG-69 | Covered by `AdmissionTest.WithoutEtcdOnlyANewKeyIsRefused` |
 | `client/kill_during_join_never_declared.py` | WRONG-70 | Covered by `OutageTest.RunThatIsKilledAtAnyTimeOfItsJoinIsDeclared` |
-| `store/foreign_disk_at_same_address_joins.py` | WRONG-71 | Covered by `Placement.DiskOfAnotherClusterWithTheSameAddressesIsRefused` |
+| `store/foreign_disk_at_same_address_joins.py` | WRONG-71 | Covered by `ForeignDisk.WithTheSameAddressesIsRefused` |
 | `history/former_primary_keeps_singer.py` | WRONG-72 | Covered by `SingingRoom.MembersLeaveAReplacedPrimaryThatRegainsEtcd` |
 | `api/copied_video_backing_late.py` | WRONG-74 | Covered by `AudioTimelineTest.ACopiedVideoIsAlignedAtEveryFrameRate`, `AudioTimelineTest.CopiesOfAFragmentedVideoAreAlignedIfNoPictureComesFirst` |
 | `history/erasure_hides_take_from_old_client.py` | WRONG-75 | Withdrawn: needs a program of f00763d or 0.1.0 |
 | `operator/status_hides_refusal_for_excess.py` | WRONG-76 | Covered by `StatusTest.NamesTheSeatsThatAreKeptForAnotherMixersExcess` |
-| `history/takeover_count_falls_at_restart.py` | WRONG-77 | Covered by `StatusTest.FirstStatusAfterARestartHasTheTakeoverCount` |
+| `history/takeover_count_falls_at_restart.py` | WRONG-77 | Covered by `StatusTest.CountsAreAbsentWhileTheyAreNotKnown` |
 | `mixer/abandoned_take_has_no_holes.py` | WRONG-78 | Covered by `TakeApiTest.AnAbandonedTakeListsHolesUpToTheFurthestFrameOfAnyStem` |
 | `api/itunes_cover_backing_late.py` | WRONG-79 | Covered by `AudioTimelineTest.TheDelayInAnItunesTagIsRemovedBesideOtherStreams` |
 | `known/rebuilt_store_ignores_replacement.py` | WRONG-81 | Ported to `test_outdated_stores.py::test_frozen_store_that_was_replaced_hides_no_write_when_it_resumes` |

@@ -97,6 +97,14 @@ groups:
           summary: This node cannot renew its etcd lease.
           runbook: docs/runbooks/etcd-unreachable.md
 
+      - alert: CuckooEtcdRefused
+        expr: cuckoo_etcd_refused == 1
+        for: 1m
+        labels: { severity: page, promise: "command_order, admission" }
+        annotations:
+          summary: etcd is empty, a backup or another cluster's. The node's log names the command to run.
+          runbook: docs/runbooks/etcd-lost.md
+
       - alert: CuckooEtcdNearQuota
         expr: etcd_mvcc_db_total_size_in_bytes > 0.7 * etcd_server_quota_backend_bytes
         for: 1m

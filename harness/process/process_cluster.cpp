@@ -69,6 +69,7 @@ class ProcessCluster final : public load::Cluster {
     }
     if (status) status = injector_.prepare_faults(workload_.faults);
     if (status) status = share_ ? injector_.restart_nodes(list_nodes()) : cluster_.start_nodes();
+    if (status && share_ && share_->own_index == 0) status = cluster_.initialize_cluster();
     injector_.record_etcd_pids();
     if (status && !share_) status = cluster_.wait_until_ready();
     if (!status) return status.error();

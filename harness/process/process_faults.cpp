@@ -215,7 +215,14 @@ Status ProcessFaults::end_fault(const Fault& fault, const Nodes& nodes) {
     if (fault.action != kPause) peer->is_killed = peer->is_draining = false;
     if (fault.action == kPause && !peer->is_killed) peer->process->send_signal(SIGCONT);
   }
-  return fault.action == kPause ? Status() : restart_nodes(nodes);
+  if (fault.action == kPause) return {};
+  const bool has_lost_etcd =
+      fault.action == kWipe &&
+      std::cmp_equal(
+          std::ranges::count_if(nodes, std::bind_front(&ProcessFaults::has_etcd_member, this)),
+          cluster_.get_etcd().get_members().size());
+  const Status status = restart_nodes(nodes);
+  return status && has_lost_etcd ? cluster_.recover_cluster() : status;
 }
 
 Status ProcessFaults::restart_nodes(const Nodes& nodes) {

@@ -292,8 +292,14 @@ TEST_F(ClientLinkTest, ExpectedFailureMiss25UplinkRateWithJitterAndALongRoundTri
 }
 
 TEST_F(ClientLinkTest, RepeatsRepairLossWithJitterAndALongRoundTrip) {
-  simulate_scenario(make_long_jittery_scenario(false, 10));
-  EXPECT_LT(measure_hearing(1, 0, 5s, 59s).concealed_percent, 3);
+  constexpr int kSeedCount = 8;
+  LinkScenario scenario = make_long_jittery_scenario(false, 10);
+  double concealed_percent = 0;
+  for (scenario.seed = 1; scenario.seed <= kSeedCount; ++scenario.seed) {
+    simulate_scenario(scenario);
+    concealed_percent += measure_hearing(1, 0, 5s, 59s).concealed_percent / kSeedCount;
+  }
+  EXPECT_LT(concealed_percent, 3);
 }
 
 TEST_F(ClientLinkTest, ExpectedFailureMiss25DataSaverWithJitterAndALongRoundTrip) {

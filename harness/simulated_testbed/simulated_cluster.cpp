@@ -5,6 +5,7 @@
 #include "harness/load/stolen_cpu.h"
 #include "harness/simulated_testbed/mix_thread.h"
 #include "harness/simulated_testbed/null_engine.h"
+#include "store/client/cluster_recovery.h"
 #include "store/replica/store_node.h"
 
 namespace cuckoo::simulator {
@@ -286,6 +287,7 @@ Status SimulatedCluster::apply_fault(const Fault& fault, const std::vector<NodeR
   const size_t coordinator_count = std::ranges::count(nodes, Role::kCoordinator, &NodeRef::role);
   if (fault.action == FaultAction::kWipe && coordinator_count == spec_.coordinators) {
     simulation_.etcd.get_key_space().erase_all();
+    recover_cluster();
   }
   // Of several nodes, some may be down already.
   Status result = Error();
@@ -294,6 +296,21 @@ Status SimulatedCluster::apply_fault(const Fault& fault, const std::vector<NodeR
     if (!result) result = status;
   }
   return result;
+}
+
+Future<> SimulatedCluster::recover_cluster() {
+  if (!operator_node_) operator_node_ = std::make_unique<Node>(simulation_, "operator");
+  for (store::RecoveryOptions options{.is_forced = true, .timeout = 2s};;
+       options.store_ids.clear()) {
+    for (const auto& [node, machine] : machines_) {
+      if (node.role == Role::kStore && machine.server && machine.last_process->is_running())
+        options.store_ids.insert(node.get_id());
+    }
+    const Result<store::MapPointer> map = co_await store::recover_cluster(
+        operator_node_->process, operator_node_->random, operator_node_->etcd_client, options);
+    if (map) co_return Unit();
+    co_await supervisor_.sleep_for(100ms);
+  }
 }
 
 Status SimulatedCluster::undo_fault(const Fault& fault, const std::vector<NodeRef>& nodes) {

@@ -38,6 +38,10 @@ class SimulatedCluster final : public load::Cluster {
   /// Virtual time has no CPU, and simulated processes share one heap.
   std::vector<load::NodeUsage> measure_usage() override { return {}; }
 
+  /// Repeats `cuckoo cluster recover` with the stores that run, until it succeeds. A wipe of all
+  /// etcd members calls it.
+  Future<> recover_cluster();
+
   Future<Result<http::Response>> send_http_request(Process& client, const std::string& origin,
                                                    http::Request request, Duration timeout);
 
@@ -70,6 +74,7 @@ class SimulatedCluster final : public load::Cluster {
   bool mixes_audio_;
   ClusterHooks hooks_;
   Process& supervisor_;
+  std::unique_ptr<Node> operator_node_;
   std::map<load::NodeRef, Machine> machines_;
   std::map<std::pair<const workload::Fault*, load::NodeRef>, Network::PartitionId> partitions_;
 };

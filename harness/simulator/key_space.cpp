@@ -30,8 +30,11 @@ Error make_lease_error() { return {ErrorCode::kNotFound, "lease not found"}; }
 
 cluster::KeyValue KeySpace::get_entry(const std::string& key) const {
   const auto entry = entries_.find(key);
-  if (entry == entries_.end()) return {key};
-  return {key, entry->second.value, entry->second.revision};
+  if (entry == entries_.end()) return {.key = key, .read_revision = revision_};
+  return {.key = key,
+          .value = entry->second.value,
+          .revision = entry->second.revision,
+          .read_revision = revision_};
 }
 
 KeySpace::Entries KeySpace::get_entries_at(Revision revision) const {

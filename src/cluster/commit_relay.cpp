@@ -73,13 +73,16 @@ Future<Result<Revision>> RelayingStore::commit(Transaction transaction) {
   const double cluster_write_rate =
       directory_.get_self().role() == pb::NODE_ROLE_COORDINATOR ? 0 : record_write();
   if (cluster_write_rate < kMinClusterWriteRate || environment_.scheduler.now() < direct_until_ ||
-      !is_relayable(transaction) || roles_.list_relays().empty())
+      !is_relayable(transaction) || !environment_.etcd_guard.is_usable() ||
+      roles_.list_relays().empty())
     return store_.commit(std::move(transaction));
   const std::vector<std::string>& relays = roles_.list_relays();
   const size_t relay_count =
       std::min(relays.size(), 1 + static_cast<size_t>(cluster_write_rate / kWriteRatePerRelay));
   // The last relays are the least likely to be indexers too.
   const size_t index = relays.size() - 1 - directory_.get_self().incarnation() % relay_count;
+  // The relay can be in a later incarnation.
+  environment_.etcd_guard.add_incarnation_condition(transaction);
   const Outcome outcome;
   commit_through_relay(relays[index], std::move(transaction), outcome);
   return outcome.get_future();

@@ -13,9 +13,9 @@ namespace {
 class CommitRelayTest : public testing::Test {
  public:
   CommitRelayTest() {
-    serve_relayed_commits(
-        {relay.node.process, relay.node.random, relay.node.transport, relay_store},
-        relay.directory);
+    serve_relayed_commits({relay.node.process, relay.node.random, relay.node.transport, relay_store,
+                           relay.node.key_value_store},
+                          relay.directory);
     while (other_nodes.size() < 8)
       other_nodes.emplace_back(simulation, "mixer-" + std::to_string(other_nodes.size()),
                                pb::NODE_ROLE_MIXER);

@@ -2,7 +2,7 @@
 
 #include "base/random.h"
 #include "base/scheduler.h"
-#include "cluster/key_value_store.h"
+#include "cluster/etcd_guard.h"
 #include "cluster/transport.h"
 
 namespace cuckoo {
@@ -13,7 +13,9 @@ struct Environment {
   Scheduler& scheduler;
   Random& random;
   Transport& transport;
+  /// `etcd_guard`, or a store that calls it.
   cluster::KeyValueStore& key_value_store;
+  cluster::EtcdGuard& etcd_guard;
 };
 
 }  // namespace cuckoo

@@ -20,6 +20,8 @@ struct KeyValue {
   LeaseId lease_id = 0;  ///< Set by get_range().
   /// The value was encrypted with a secret that is only accepted, and no longer used.
   bool has_old_secret = false;
+  /// The newest revision of all keys when get() read this one. Otherwise 0.
+  Revision read_revision = 0;
 };
 
 struct Transaction {

@@ -13,8 +13,12 @@ inline constexpr int kProtocolVersion = 2;
 inline const std::string kKeyPrefix = "/cuckoo/v2/";
 /// UpgradingStore moves the keys of the previous version from here.
 inline const std::string kFormerKeyPrefix = "/cuckoo/v1/";
-/// A random value that tells one etcd cluster's history from another's.
-inline const std::string kHistoryIdKey = kKeyPrefix + "history_id";
+/// pb::ClusterRecord.
+inline const std::string kClusterKey = kKeyPrefix + "cluster";
+/// An empty value by incarnation id. Every write is conditional on its node's.
+inline const std::string kIncarnationPrefix = kKeyPrefix + "incarnations/";
+/// pb::PlacementMap.
+inline const std::string kPlacementKey = kKeyPrefix + "store_placement";
 /// pb::NodeRecord by node id.
 inline const std::string kNodePrefix = kKeyPrefix + "nodes/";
 /// The last pb::NodeRecord of every node that has not been retired, by node id. It has no lease.
@@ -33,17 +37,12 @@ inline const std::string kRoomPrefix = kKeyPrefix + "rooms/";
 inline const std::string kRevisionPrefix = kRoomPrefix + "revisions/";
 /// An empty value. Indexers write it to learn that their watches of kRoomPrefix are current.
 inline const std::string kRoomBarrierKey = kRoomPrefix + "erasure";
-/// An empty value, written with the new history id of an etcd that was restored from a backup. A
-/// room record with a lower revision is the backup's.
-inline const std::string kRestoreKey = kRoomPrefix + "restore";
 /// The event feed.
 inline const std::string kEventPrefix = kKeyPrefix + "events/";
 /// pb::EventSegment. The rest of the key only has to be unique.
 inline const std::string kEventSegmentPrefix = kEventPrefix + "segments/";
 /// A decimal revision, up to which events have been deleted. Absent until the first deletion.
 inline const std::string kEventStartKey = kEventPrefix + "start";
-/// Written together with kRestoreKey, for the watches of kEventPrefix.
-inline const std::string kEventRestoreKey = kEventPrefix + "restore";
 /// As kRoomBarrierKey, for kEventPrefix.
 inline const std::string kEventBarrierKey = kEventPrefix + "barrier";
 

@@ -115,6 +115,7 @@ TEST_F(NodeDirectoryTest, FollowsAnEtcdThatRestartedEmpty) {
   subject.directory->mark_draining();
   simulation.world.run_for(1s);
   simulation.etcd.lose_all_data();
+  simulation.start_new_incarnation();
   const RegisteredNode new_node(simulation, "newcomer", "host-2");
   simulation.world.run_for(15s);
   EXPECT_EQ(observer.directory->get_nodes().size(), 3);

@@ -30,7 +30,7 @@ class NodeDirectory {
       const std::string& node_id) const;
   /// Rises whenever get_nodes() may have changed in etcd.
   [[nodiscard]] uint64_t get_version() const { return version_; }
-  /// Rises whenever an empty etcd cluster has replaced the previous one.
+  /// Rises whenever a new incarnation of the cluster has begun.
   [[nodiscard]] uint64_t get_etcd_replacement_count() const { return etcd_replacement_count_; }
   /// True if the nodes are loaded and the lease was renewed within the last 650 ms, or up to 2 s in
   /// a large cluster. `margin` shortens that time.

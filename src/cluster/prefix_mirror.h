@@ -1,6 +1,5 @@
 #pragma once
 
-#include <set>
 #include <unordered_map>
 
 #include "cluster/environment.h"
@@ -8,7 +7,7 @@
 namespace cuckoo::cluster {
 
 /// Follows the keys under one prefix: lists them in pages, watches for changes, and lists again if
-/// the watch falls too far behind or etcd restarts empty (revisions then start over). It keeps
+/// the watch falls too far behind or a new incarnation of the cluster begins. It keeps
 /// only each key's revision; the handler keeps the values. Must live as long as the event loop
 /// runs.
 class PrefixMirror {
@@ -34,18 +33,17 @@ class PrefixMirror {
   [[nodiscard]] Revision get_listed_revision() const { return listed_revision_; }
   /// True while the handler is called with a listing.
   [[nodiscard]] bool is_listing() const { return is_listing_; }
-  /// True while the handler is called with the first listing of an etcd that has replaced another.
+  /// True while the handler is called with the first listing of a later incarnation.
   [[nodiscard]] bool is_replacement() const { return is_replacement_; }
-  /// Added to a revision, it gives a number that another etcd cluster is unlikely to repeat.
+  /// Added to a revision, it gives a number that another incarnation is unlikely to repeat.
   [[nodiscard]] Revision get_revision_offset() const;
 
  private:
   Detached follow_prefix();
-  Future<Result<std::string>> read_history_id();
-  Future<Error> start_watch(Revision after_revision, KeyValueStore::WatchHandler handler);
+  [[nodiscard]] bool has_current_incarnation() const;
   /// Resolves when the watch ends, with kNotFound if the listing was not complete by then.
-  Future<Error> watch_and_list(std::string history_id);
-  Future<Status> list_prefix(std::string history_id);
+  Future<Error> watch_and_list();
+  Future<Status> list_prefix();
   void apply_changes(const std::vector<WatchEvent>& events);
   void apply_events(const std::vector<WatchEvent>& events, Revision revision);
 
@@ -55,18 +53,9 @@ class PrefixMirror {
   Resumption resumption_;
   size_t page_size_;
   std::unordered_map<std::string, Revision> key_revisions_;
-  std::string history_id_;
-  std::set<std::string> former_history_ids_;
-  /// Of kHistoryIdKey at its last read.
-  Revision history_id_revision_ = 0;
-  /// etcd's revision at that read.
-  Revision etcd_revision_ = 0;
-  Promise<Error> watch_end_;
-  /// Counts the watches that have ended.
-  uint64_t watch_count_ = 0;
+  /// Of the last listing.
+  uint64_t incarnation_id_ = 0;
   Revision revision_ = 0;
-  /// Of the last listing or progress notice.
-  Revision progress_revision_ = 0;
   Revision listed_revision_ = 0;
   bool is_loaded_ = false;
   bool is_listing_ = false;

@@ -10,11 +10,12 @@ namespace {
 
 struct UpgradedNode {
   UpgradedNode(simulator::Simulation& simulation, const std::string& host)
-      : node(simulation, host) {}
-  ~UpgradedNode() { node.process.kill(); }
+      : process(simulation.world.create_process(host)), etcd_client(simulation.etcd, process) {}
+  ~UpgradedNode() { process.kill(); }
 
-  simulator::Node node;
-  UpgradingStore store{node.process, node.key_value_store};
+  simulator::Process& process;
+  simulator::EtcdClient etcd_client;
+  UpgradingStore store{process, etcd_client};
 };
 
 class UpgradingStoreTest : public testing::Test {
@@ -91,7 +92,7 @@ TEST_F(UpgradingStoreTest, IgnoresWhatAFormerNodeWritesAfterTheUpgrade) {
 
 TEST_F(UpgradingStoreTest, AMovedKeyKeepsItsLease) {
   simulator::Node former_node(simulation, "host-1");
-  const LeaseId lease_id = *world.wait_for(former_node.key_value_store.grant_lease(30s));
+  const LeaseId lease_id = *world.wait_for(former_node.etcd_client.grant_lease(30s));
   ASSERT_TRUE(key_space.commit({.puts = {{kFormerKeyPrefix + "leased", "value", lease_id}}}));
   const UpgradedNode node(simulation, "host-0");
   world.run_for(10s);

@@ -24,6 +24,7 @@ class CoordinatorService final : public Coordinator {
       : scheduler_(environment.scheduler),
         directory_(directory),
         store_(store::create_store_client(environment)),
+        confirmation_(environment, directory, *store_),
         authenticator_(environment.scheduler, options),
         feed_(environment, directory),
         barrier_(environment, cluster::kRoomBarrierKey),
@@ -35,18 +36,19 @@ class CoordinatorService final : public Coordinator {
         creation_keys_(environment),
         placer_(environment, monitor_, creation_keys_),
         admission_(environment, creation_keys_, placer_),
-        recovery_(environment, directory, monitor_, index_, placer_, *store_),
+        recovery_(environment, directory, monitor_, index_, placer_, *store_, confirmation_),
         room_router_(environment, monitor_, locator_, recovery_),
         room_eraser_(environment, index_, feed_, room_router_),
-        take_reader_(environment.scheduler, environment.key_value_store, *store_),
+        take_reader_(environment.scheduler, confirmation_, *store_),
         cluster_api_(environment, directory, monitor_, index_, *store_, roster_,
                      [this] { return is_overloaded(); }),
-        room_api_(environment, authenticator_, admission_, room_router_, index_, monitor_, feed_),
+        room_api_(confirmation_.get_environment(), authenticator_, admission_, room_router_, index_,
+                  monitor_, feed_),
         take_api_(environment.scheduler, authenticator_, room_eraser_, *store_, take_reader_),
         download_api_(environment.scheduler, take_reader_, std::move(options.render_workers)),
-        upload_api_(environment.scheduler, environment.key_value_store, take_reader_, *store_,
-                    room_router_, options.max_overrun),
-        api_router_(environment.scheduler, authenticator_) {
+        upload_api_(environment.scheduler, confirmation_, take_reader_, *store_, room_router_,
+                    options.max_overrun),
+        api_router_(environment.scheduler, authenticator_, environment.etcd_guard, confirmation_) {
     cluster_api_.add_routes(api_router_);
     room_api_.add_routes(api_router_);
     take_api_.add_routes(api_router_);
@@ -129,6 +131,7 @@ class CoordinatorService final : public Coordinator {
   RequestLimiter limiter_{scheduler_, kMaxRequestsPerLoopIteration};
   cluster::NodeDirectory& directory_;
   std::unique_ptr<store::StoreClient> store_;
+  EtcdConfirmation confirmation_;
   Authenticator authenticator_;
   EventFeed feed_;
   IndexBarrier barrier_;

@@ -131,11 +131,6 @@ Future<Result<pb::RoomState>> RoomTable::recover_room(pb::RecoverRoomRequest req
   }
   if (record.state().placement().epoch() != request.lost_epoch())
     co_return Error{ErrorCode::kConflict, "the room has a new primary already"};
-  if (request.has_replacement_record()) {
-    if (entry->revision != request.restored_revision())
-      co_return Error{ErrorCode::kConflict, "the record has changed since restored_revision"};
-    record = request.replacement_record();
-  }
   const pb::RoomState& state = record.state();
 
   const Result<RecoveredClock> clock =

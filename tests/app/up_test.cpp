@@ -110,14 +110,12 @@ TEST_F(RealProcessCommandTest, RefusesATildeInADirectoryFlag) {
 TEST_F(RealProcessUpTest, FormsNoNewClusterWithoutEtcdAndTheStoresData) {
   ASSERT_NO_FATAL_FAILURE(start_cluster({"--coordinators", "1"}));
   stop_cluster(SIGINT);
-  EXPECT_THAT(*platform::read_file(data_directory / "store-0/node.toml"),
-              HasSubstr("is_cluster_initialized = true"));
   for (const char* node_id : {"etcd-0", "store-0", "store-1", "store-2"})
     remove_all(data_directory / node_id);
   up = start_command({"up", "--base-port", "0", "--data-dir", data_directory});
   EXPECT_TRUE(wait_until([&] {
     const Result<std::string> log = platform::read_file(data_directory / "store-0/log");
-    return log && log->find("is_cluster_initialized is set") != std::string::npos;
+    return log && log->find("etcd has no cluster") != std::string::npos;
   }));
   EXPECT_FALSE(exists(client_file));
   stop_cluster(SIGINT);

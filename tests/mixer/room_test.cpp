@@ -357,6 +357,7 @@ TEST_F(SingingRoom, SuccessorKeepsAPositionThatOnlyAnOfflineMemberHeard) {
 
 TEST_F(SingingRoom, TakeIsSealedWithoutACommandAfterEtcdIsReplaced) {
   cluster.simulation.etcd.lose_all_data();
+  cluster.simulation.start_new_incarnation();
   cluster.run_for(20s);
   ASSERT_FALSE(cluster.sealed_takes.empty());
   EXPECT_TRUE(cluster.sealed_takes[0].is_interrupted());
@@ -369,6 +370,7 @@ TEST_F(SingingRoom, TakeOfALostRecordDoesNotGrowByThePrimarysSuspension) {
     cluster.mixers[index].node.process.kill();
   for (TestSinger* singer : {first, second}) singer->node.process.kill();
   cluster.simulation.etcd.lose_all_data();
+  cluster.simulation.start_new_incarnation();
   cluster.run_for(60s);
   cluster.mixers[0].node.process.resume();
   cluster.run_for(20s);

@@ -5,6 +5,7 @@
 #include <thread>
 
 #include "app/config/etcd_connection.h"
+#include "app/local_cluster/cluster_administration.h"
 #include "app/local_cluster/etcd_rejoin.h"
 #include "cluster/keys.h"
 #include "cluster/node_directory.h"
@@ -114,11 +115,13 @@ TEST(RealProcessEtcdTest, NodesStayListedAndReadsCurrentAcrossAPauseOfTheLeader)
   RealEtcd etcd(3);
   SecureRandom random;
   platform::TlsTransport transport(etcd.loop, platform::create_tcp_connector(etcd.loop), {{1}});
+  ASSERT_TRUE(local_cluster::initialize_cluster(etcd.cluster.create_node_config()));
+  cluster::EtcdGuard guard(etcd.loop, random, etcd.store);
   std::deque<cluster::NodeDirectory> directories;
   while (directories.size() < 9) {
     pb::NodeRecord record;
     record.set_id(std::to_string(directories.size()));
-    directories.emplace_back(Environment{etcd.loop, random, transport, etcd.store}, record);
+    directories.emplace_back(Environment{etcd.loop, random, transport, guard, guard}, record);
   }
   const auto count_listed_nodes = [&] { return directories.front().get_nodes().size(); };
   while (count_listed_nodes() < directories.size()) etcd.wait_for(etcd.loop.sleep_for(50ms));
@@ -391,8 +394,10 @@ TEST(RealProcessEtcdWatchTest, ReplayingMirrorAdvancesWithoutAChangeOfItsKeys) {
   RealEtcd etcd;
   simulator::Simulation simulation;
   simulator::Node node(simulation, "host-0");
+  ASSERT_TRUE(local_cluster::initialize_cluster(etcd.cluster.create_node_config()));
+  cluster::EtcdGuard guard(etcd.loop, node.random, etcd.store);
   const cluster::PrefixMirror mirror(
-      {etcd.loop, node.random, node.transport, etcd.store}, "a", [](const auto&) {},
+      {etcd.loop, node.random, node.transport, guard, guard}, "a", [](const auto&) {},
       cluster::PrefixMirror::Resumption::kReplay);
   const auto wait_until = [&](const auto& is_reached) {
     for (int step = 0; step < 600 && !is_reached(); ++step)

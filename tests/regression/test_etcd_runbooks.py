@@ -11,7 +11,7 @@ import pytest
 
 from support.api import send_request
 from support.cluster import NODE_PORT, get_url
-from support.polling import poll_until, wait_until
+from support.polling import wait_until
 from support.sandbox import kill_process_group
 
 REPOSITORY = Path(__file__).parents[2]
@@ -145,8 +145,7 @@ def test_old_member_that_returns_does_not_take_over_the_new_etcd(sandbox, machin
         and result.output, "a read from the rejoined member").split()[-1] == "new"
 
 
-@pytest.mark.known_issue("HANG-49")
-def test_rejoin_finishes_beside_a_member_of_the_lost_etcd(sandbox, new_cluster):
+def test_rejoin_names_a_member_of_the_lost_etcd_and_finishes_without_it(sandbox, new_cluster):
     cluster = new_cluster
     cluster.settings["etcd"]["strict-reconfig-check"] = "false"
     cluster.start_etcd(member_count=5)
@@ -164,10 +163,16 @@ def test_rejoin_finishes_beside_a_member_of_the_lost_etcd(sandbox, new_cluster):
     wait_until(lambda: "cluster ID mismatch" in cluster.nodes["etcd-0"].log_path.read_text(),
                "the old member's start")
 
-    rejoin = sandbox.start_command(
-        "cuckoo", "etcd", "rejoin", "--name", "etcd-1", "--peer-url", get_url("etcd-1", NODE_PORT),
-        "--etcd-endpoints", ",".join(cluster.get_etcd_urls()),
-        "--data-dir", cluster.get_data_directory("etcd-1"),
-        "--", "etcd", *cluster.get_etcd_listen_flags("etcd-1"))
-    poll_until(lambda: rejoin.poll() is not None, 40)
-    assert rejoin.returncode == 0
+    def rejoin_member():
+        return sandbox.run_command(
+            "cuckoo", "etcd", "rejoin", "--name", "etcd-1",
+            "--peer-url", get_url("etcd-1", NODE_PORT),
+            "--etcd-endpoints", ",".join(cluster.get_etcd_urls()),
+            "--data-dir", cluster.get_data_directory("etcd-1"),
+            "--", "etcd", *cluster.get_etcd_listen_flags("etcd-1"))
+
+    refusal = rejoin_member()
+    assert refusal.exit_status == 1
+    assert f"the member at {get_url('etcd-0', NODE_PORT)} runs on the data" in refusal.output
+    cluster.stop_node("etcd-0")
+    assert rejoin_member().exit_status == 0

@@ -210,13 +210,10 @@ TEST(Fault, LossOfEtcdKeepsFinishedTakesAndRecoversOpenOnes) {
   cluster.append_range(open_id, 100, 150);
   ASSERT_TRUE(cluster.wait_until_saved());
   pb::PlacementMap expected_map = *cluster.get_map();
-  cluster.simulation.etcd.lose_all_data();
+  cluster.replace_etcd();
   for (size_t index = 0; index < 5; ++index) cluster.start_store(index);
   cluster.run_for(70s);
-  // The confirmation of the restored map adds one branch and one version, and nothing else.
-  pb::MapBranch& branch = *expected_map.add_branches();
-  branch.set_id(cluster.get_map()->branches().rbegin()->id());
-  branch.set_parent_version(expected_map.version());
+  expected_map.set_incarnation(2);
   EXPECT_GT(cluster.get_map()->version(), expected_map.version());
   expected_map.set_version(cluster.get_map()->version());
   EXPECT_EQ(cluster.get_map()->DebugString(), expected_map.DebugString());
@@ -236,7 +233,7 @@ TEST(Fault, RecoveredTakeSpansAllFramesOfAFragmentedStem) {
   const TakeId take_id = cluster.draw_take_id();
   for (uint32_t index = 1; index < 25'000; index += 2) cluster.append_frame({take_id, 1, 1, index});
   ASSERT_TRUE(cluster.wait_until_saved());
-  cluster.simulation.etcd.lose_all_data();
+  cluster.replace_etcd();
   cluster.run_for(70s);
   const auto manifest = cluster.wait_for(cluster.get_client().get_manifest(take_id));
   EXPECT_EQ(manifest->description().segments(1).left_frame_index(), 25'000);

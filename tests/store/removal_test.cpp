@@ -87,7 +87,7 @@ TEST(Removal, ErasureReachesATakeThatWasOpenWhenEtcdWasLost) {
   const FrameId late_member_frame{take_id, 3, 1, 19};
   cluster.append_frame(late_member_frame, 1);
   ASSERT_TRUE(cluster.wait_until_saved());
-  cluster.simulation.etcd.lose_all_data();
+  cluster.replace_etcd();
   cluster.run_for(10s);
   EXPECT_TRUE(cluster.wait_for(client.erase_user("user-3"))->has_open_take);
   EXPECT_FALSE(cluster.wait_for(client.erase_user("user-4"))->has_open_take);

@@ -186,7 +186,7 @@ TEST_F(Revision, FormerPrimaryDoesNotReplaceALaterSavedTimeline) {
     cluster_.append_range(take_id, 0, 20);
     cluster_.append_frame({take_id, 1, 2, 509});
     ASSERT_TRUE(cluster_.wait_until_saved());
-    cluster_.simulation.etcd.lose_all_data();
+    cluster_.replace_etcd();
     cluster_.run_for(is_sealed_by_stores ? 70s : 0s);
     const auto seal_and_list_ticks = [&](const pb::TakeDescription& description,
                                          size_t writer_index) {

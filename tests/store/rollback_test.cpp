@@ -94,7 +94,7 @@ class HiddenRollback : public testing::Test {
   Result<pb::Manifest> read_after_loss_of_etcd_and_client() {
     client_partition_ =
         network_.add_partition({"client"}, {"store-0", "etcd-0", "etcd-1", "etcd-2"});
-    cluster_.simulation.etcd.lose_all_data();
+    cluster_.replace_etcd();
     roll_back();
     simulator::Node node(cluster_.simulation, "client-1");
     const std::unique_ptr<StoreClient> client = create_store_client(node.get_environment());
@@ -256,7 +256,7 @@ TEST_F(HiddenRollback, DeletedTakeDoesNotReturnAfterALossOfEtcd) {
   seal_take();
   hide_writes();
   ASSERT_TRUE(cluster_.wait_for(client_.delete_take(take_id_)));
-  cluster_.simulation.etcd.lose_all_data();
+  cluster_.replace_etcd();
   roll_back();
   cluster_.run_for(1min);
   expect_reads_to_wait_for_other_copy();
@@ -328,7 +328,7 @@ TEST(EtcdLoss, RevisionThatWonBeforeTheLossKeepsItsContent) {
     cluster.run_for(500ms);
     cluster.kill_store(*find_store(*map, sealer_id));
     ASSERT_TRUE(cluster.upload_range(take_id, 30, 40));
-    cluster.simulation.etcd.lose_all_data();
+    cluster.replace_etcd();
     cluster.run_for(30s);
     const auto read_second_revision = [&] {
       return cluster.wait_for(cluster.get_client().get_manifest(take_id, 2))
@@ -378,8 +378,10 @@ void expect_fixed_revision_after_two_losses(bool is_restarted) {
 
     // Store 1 wins without those frames, and alone learns that. Its clock can be behind store 0's.
     cluster.stores[1].node->process.jump_wall_clock(seed % 2 == 0 ? -1h : 0h);
-    cluster.simulation.etcd.lose_all_data();
+    cluster.replace_etcd();
     network.heal_partition(partition);
+    ASSERT_TRUE(
+        cluster.simulation.world.run_until([&] { return cluster.get_map() != nullptr; }, 20s));
     partition = network.add_partition({"store-2"}, kEtcdHosts);
     ASSERT_TRUE(
         cluster.simulation.world.run_until([&] { return cluster.is_seal_decided(take_id); }, 20s));
@@ -387,7 +389,7 @@ void expect_fixed_revision_after_two_losses(bool is_restarted) {
     cluster.run_for(500ms);
     cluster.kill_store(1);
 
-    cluster.simulation.etcd.lose_all_data();
+    cluster.replace_etcd();
     network.heal_partition(partition);
     if (is_restarted) {
       cluster.start_store(0);
@@ -430,7 +432,7 @@ TEST(EtcdLoss, RecoveredFirstRevisionIsNumberOneAndNotAnnouncedAsRevised) {
   cluster.append_range(take_id, 0, 20);
   EXPECT_TRUE(cluster.wait_until_saved());
   cluster.kill_store(2);
-  cluster.simulation.etcd.lose_all_data();
+  cluster.replace_etcd();
   cluster.start_store(0);
   const auto is_decided = [&] { return cluster.is_seal_decided(take_id); };
   ASSERT_FALSE(cluster.simulation.world.run_until(is_decided, 2min));

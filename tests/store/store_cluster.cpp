@@ -30,8 +30,8 @@ pb::TakeDescription make_description(TakeId take_id, uint32_t frame_count) {
 }
 
 StoreCluster::StoreCluster(size_t store_count, uint64_t seed, StoreOptions options,
-                           size_t stores_per_rack)
-    : simulation(seed), options(options) {
+                           size_t stores_per_rack, uint64_t cluster_id)
+    : simulation(seed, 3, cluster_id), options(options) {
   while (stores.size() < store_count)
     add_store(fmt::format("rack-{}", stores.size() / stores_per_rack));
   const auto record_saved = [this](std::span<const ReceiptRange> receipts) {
@@ -90,6 +90,34 @@ simulator::Network::PartitionId StoreCluster::isolate_store(size_t index, bool i
   for (const Store& store : stores) others.insert(store.id);
   others.erase(stores.at(index).id);
   return simulation.network.add_partition(others, {stores.at(index).id}, is_one_way);
+}
+
+Future<Result<MapPointer>> StoreCluster::start_recovery(RecoveryOptions recovery) {
+  if (recovery.store_ids.empty()) {
+    for (const Store& store : stores) {
+      if (store.node) recovery.store_ids.insert(store.id);
+    }
+  }
+  simulator::Node& node =
+      operator_node_ ? *operator_node_ : operator_node_.emplace(simulation, "operator");
+  return store::recover_cluster(node.process, node.random, node.etcd_client, recovery);
+}
+
+Result<MapPointer> StoreCluster::recover_cluster(RecoveryOptions recovery) {
+  return wait_for(start_recovery(std::move(recovery)));
+}
+
+Detached StoreCluster::replace_etcd() {
+  simulation.etcd.lose_all_data();
+  while (true) {
+    RecoveryOptions recovery{.is_forced = true, .timeout = 2s};
+    for (const Store& store : stores) {
+      if (store.node && store.node->process.is_running()) recovery.store_ids.insert(store.id);
+    }
+    const Result<MapPointer> map = co_await start_recovery(recovery);
+    if (map) co_return;
+    co_await operator_node_->process.sleep_for(100ms);
+  }
 }
 
 void StoreCluster::register_take(TakeId take_id) {

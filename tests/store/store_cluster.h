@@ -6,6 +6,7 @@
 
 #include "harness/simulated_disk/simulated_disk.h"
 #include "harness/simulator/simulation.h"
+#include "store/client/cluster_recovery.h"
 #include "store/client/placement_map.h"
 #include "store/client/store_client.h"
 #include "store/client/store_transport.h"
@@ -46,7 +47,7 @@ class StoreCluster {
 
   /// Returns once the cluster accepts writes. Store `index` is in rack `index / stores_per_rack`.
   explicit StoreCluster(size_t store_count = 3, uint64_t seed = 1, StoreOptions options = {},
-                        size_t stores_per_rack = 1);
+                        size_t stores_per_rack = 1, uint64_t cluster_id = 1);
   ~StoreCluster();
 
   simulator::Simulation simulation;
@@ -79,6 +80,11 @@ class StoreCluster {
   void kill_store(size_t index);
   /// Cuts the store off from all other stores, writers, clients and etcd.
   simulator::Network::PartitionId isolate_store(size_t index, bool is_one_way = false);
+
+  /// Runs `cuckoo cluster recover`, by default with the stores that run.
+  Result<MapPointer> recover_cluster(RecoveryOptions recovery = {});
+  /// Empties etcd, and in the background repeats the recovery until it succeeds.
+  Detached replace_etcd();
 
   TakeId draw_take_id() { return {get_random()(), 1}; }
   void append_frame(const FrameId& frame, size_t writer_index = 0);
@@ -116,7 +122,10 @@ class StoreCluster {
   /// Lists the take in its room's record, as a mixer does before the first frame.
   void register_take(TakeId take_id);
 
+  Future<Result<MapPointer>> start_recovery(RecoveryOptions recovery);
+
   std::deque<simulator::Node> caller_nodes_;
+  std::optional<simulator::Node> operator_node_;
   std::vector<std::unique_ptr<TakeWriter>> writers_;
   std::unique_ptr<StoreClient> client_;
   std::set<TakeId> registered_takes_;

@@ -38,7 +38,8 @@ ProcessStores::ProcessStores(const std::filesystem::path& directory)
                      std::vector{protocol::compute_sha256(as_byte_span(secrets[0]))});
   etcd_client_.emplace(loop_, connector, require_success(create_etcd_tls_context(config)),
                        config.etcd_endpoints);
-  const Environment environment{loop_, random_, *transport_, etcd_store_.emplace(*etcd_client_)};
+  etcd_guard_.emplace(loop_, random_, etcd_store_.emplace(*etcd_client_));
+  const Environment environment{loop_, random_, *transport_, *etcd_guard_, *etcd_guard_};
   writer_ = create_take_writer(environment, [this](std::span<const ReceiptRange> receipts) {
     for (const ReceiptRange& range : receipts) {
       saved_count_ += range.count;
@@ -59,7 +60,10 @@ void ProcessStores::wait_until(const std::function<bool()>& condition) {
 
 void ProcessStores::start_processes() {
   local_cluster::LocalEtcd& etcd = cluster_.get_etcd();
-  if (!etcd.get_members()[0].process.is_running()) require_success(etcd.start_members());
+  if (!etcd.get_members()[0].process.is_running()) {
+    require_success(etcd.start_members());
+    require_success(cluster_.initialize_cluster());
+  }
   for (Node& node : cluster_.get_nodes()) {
     if (!node.process.is_running()) require_success(cluster_.start_node(node));
   }

@@ -51,6 +51,7 @@ class ProcessStores {
   std::optional<platform::TlsTransport> transport_;
   std::optional<etcd::Client> etcd_client_;
   std::optional<etcd::EtcdStore> etcd_store_;
+  std::optional<cluster::EtcdGuard> etcd_guard_;
   std::unique_ptr<TakeWriter> writer_;
   std::unique_ptr<StoreClient> client_;
   size_t take_count_ = 0;

@@ -8,6 +8,7 @@ tests:
     input_series:
       - { series: 'up{job="cuckoo"}', values: 1x180 0x180 }
       - { series: 'cuckoo_etcd_connected', values: 1x180 0x180 }
+      - { series: 'cuckoo_etcd_refused', values: 0x180 1x180 }
       - { series: 'etcd_server_quota_backend_bytes', values: 1000x361 }
       - { series: 'etcd_mvcc_db_total_size_in_bytes', values: 690x180 710x180 }
       - { series: 'cuckoo_mixer_sent_mixes_total', values: 0+10000x361 }
@@ -66,6 +67,7 @@ tests:
           - { labels: '{alertname="CuckooFailoversRepeating"}', value: 1 }
           - { labels: '{alertname="CuckooNodeDown"}', value: 1 }
           - { labels: '{alertname="CuckooEtcdUnreachable"}', value: 1 }
+          - { labels: '{alertname="CuckooEtcdRefused"}', value: 1 }
           - { labels: '{alertname="CuckooEtcdNearQuota"}', value: 1 }
           - { labels: '{alertname="CuckooCommandsSlow"}', value: 1 }
           - { labels: '{alertname="CuckooAdmissionClosed"}', value: 1 }

@@ -55,6 +55,7 @@ class Phone final : public client::ClientObserver, private PathSender {
   simulator::Node node;
   std::map<Stamp, std::string> captured_payloads;
   std::optional<Status> end_status;
+  size_t saved_frame_count = 0;
   bool drops_downlink = false;
 
  private:
@@ -62,6 +63,7 @@ class Phone final : public client::ClientObserver, private PathSender {
     if (report.stamp.is_recorded())
       captured_payloads[report.stamp] = as_string_view(report.payload);
   }
+  void on_frame_saved(Stamp /*stamp*/) override { ++saved_frame_count; }
   void on_ended(const Status& status) override { end_status = status; }
   void send_on_path(const Path& path, ByteSpan datagram) override {
     if (!path.tunnel) socket_.send_datagram(path.address, datagram);
@@ -181,18 +183,10 @@ TEST_F(OutageTest, MemberWhoLeavesMidSongStaysCompleteThroughAFailover) {
   EXPECT_EQ(take.revision(), 1);
 }
 
-/// The room records more takes after a backup of etcd, which is then restored.
+/// etcd is replaced by a backup from the room's beginning, and nobody runs a command for it.
 class RestoredEtcdTest : public OutageTest {
  protected:
-  void back_up_etcd_and_record_takes() {
-    backup_ = simulation.etcd.get_key_space();
-    for (int count = 0; count < 6; ++count) {
-      sing_for(2s);
-      apply_command(pb::COMMAND_PAUSE);
-      last_sequence_ = apply_command(pb::COMMAND_STOP).sequence();
-      world.run_for(3s);
-    }
-  }
+  using enum load::Role;
 
   static std::vector<load::NodeRef> list_role_nodes(const std::set<load::Role>& roles) {
     std::vector<load::NodeRef> nodes = load::list_nodes({});
@@ -200,112 +194,103 @@ class RestoredEtcdTest : public OutageTest {
     return nodes;
   }
 
-  void restore_etcd(const std::set<load::Role>& restarted_roles, Duration recovery_time = 40s) {
-    world.run_for(20s);
-    // The simulated etcd sends no progress notices. This shows its revision to every node instead.
-    ASSERT_TRUE(cluster.apply_fault({}, {{load::Role::kCoordinator, 0}}));
-    ASSERT_TRUE(cluster.undo_fault({}, {{load::Role::kCoordinator, 0}}));
-    world.run_for(5s);
-    const std::vector<load::NodeRef> nodes = list_role_nodes(restarted_roles);
+  /// Leaves the nodes of `stopped_roles` down.
+  void restore_etcd(const std::set<load::Role>& stopped_roles) {
+    const std::vector<load::NodeRef> nodes = list_role_nodes(stopped_roles);
     simulation.etcd.kill_all_members();
     ASSERT_TRUE(nodes.empty() || cluster.apply_fault({}, nodes));
     simulation.etcd.get_key_space() = backup_;
     simulation.etcd.restart_all_members();
-    ASSERT_TRUE(nodes.empty() || cluster.undo_fault({}, nodes));
-    world.run_for(recovery_time);
   }
 
-  void expect_new_take_is_saved(const Phone& phone) {
-    world.run_for(2s);
-    sing_for(3s);
-    ASSERT_GT(take_id.number, last_sequence_);
-    last_sequence_ = apply_command(pb::COMMAND_STOP).sequence();
-    expect_whole_stem(read_finished_take(), phone, 2s);
+  void start_nodes(const std::set<load::Role>& roles) {
+    ASSERT_TRUE(cluster.undo_fault({}, list_role_nodes(roles)));
+    world.run_for(20s);
+  }
+
+  void expect_no_answer_from_etcd(const std::string& reason) {
+    const auto rooms = world.wait_for(backend.list_rooms());
+    ASSERT_TRUE(rooms.has_error(ErrorCode::kUnavailable));
+    EXPECT_THAT(rooms.error().message, testing::HasSubstr(reason));
+    EXPECT_FALSE(world.wait_for(backend.list_events("", 0)));
+    EXPECT_FALSE(world.wait_for(backend.erase_user("cem")));
+    EXPECT_FALSE(world.wait_for(backend.get_room(take_id.room_id)));
+  }
+
+  [[nodiscard]] bool was_room_written() {
+    const std::string key = cluster::get_room_key(take_id.room_id);
+    return simulation.etcd.get_key_space().get_entry(key).revision !=
+           backup_.get_entry(key).revision;
   }
 
   simulator::KeySpace backup_ = simulation.etcd.get_key_space();
-  uint32_t last_sequence_ = 0;
 };
 
-TEST_F(RestoredEtcdTest, RoomOnRunningMixersKeepsItsSequence) {
-  back_up_etcd_and_record_takes();
-  restore_etcd({}, 0s);
-  EXPECT_GT(apply_command(pb::COMMAND_SET_MUTED, "ben", true).sequence(), last_sequence_);
-  expect_new_take_is_saved(ana);
-}
-
-TEST_F(RestoredEtcdTest, RoomWhoseMixersRestartKeepsItsTakeAndMembers) {
-  back_up_etcd_and_record_takes();
+TEST_F(RestoredEtcdTest, SongGoesOnThroughAFailoverUntilTheRecoveryAndLosesNoFrame) {
+  sing_for(3s);
+  const Result<api::Room> room = world.wait_for(backend.get_room(take_id.room_id));
   const Phone& cem = add_phone("cem");
   world.run_for(2s);
-  sing_for(2s);
-  restore_etcd({load::Role::kMixer});
-  ASSERT_TRUE(world.wait_for(backend.get_room(take_id.room_id)));
-  apply_command(pb::COMMAND_STOP);
-  expect_whole_stem(read_finished_take(), cem, 60s);
-  expect_new_take_is_saved(ana);
-}
-
-TEST_F(RestoredEtcdTest, ReopenedRoomRepeatsNoTakeId) {
-  sing_for(2s);
-  apply_command(pb::COMMAND_STOP);
-  back_up_etcd_and_record_takes();
-  for (const char* user_id : {"cem", "dan"}) {
-    apply_command(pb::COMMAND_CLOSE);
-    restore_etcd({load::Role::kCoordinator});
-    expect_new_take_is_saved(add_phone(user_id));
-  }
-}
-
-TEST_F(RestoredEtcdTest, ErasureIsIncompleteWhileARoomCanRegainTheUser) {
-  Phone& cem = add_phone("cem");
-  world.run_for(2s);
-  for (Phone* phone : {&ana, &ben, &cem}) phone->go_offline();
-  restore_etcd({load::Role::kMixer}, 4s);
-  EXPECT_FALSE(world.wait_for(backend.erase_user("cem"))->is_complete());
-  world.run_for(120s);
-  EXPECT_TRUE(world.wait_for(backend.erase_user("cem"))->is_complete());
-}
-
-TEST_F(RestoredEtcdTest, ErasureThroughANewIndexerIsIncompleteWhileARecordIsFromTheBackup) {
-  restore_etcd({load::Role::kMixer}, 0s);
-  ASSERT_TRUE(cluster.apply_fault({}, list_role_nodes({load::Role::kMixer})));
-  world.run_for(5s);
-  ASSERT_TRUE(cluster.apply_fault({}, list_role_nodes({load::Role::kCoordinator})));
-  ASSERT_TRUE(cluster.undo_fault({}, list_role_nodes({load::Role::kCoordinator})));
+  restore_etcd({});
   world.run_for(10s);
-  EXPECT_FALSE(world.wait_for(backend.erase_user("cem"))->is_complete());
-  ASSERT_TRUE(cluster.undo_fault({}, list_role_nodes({load::Role::kMixer})));
-  world.run_for(20s);
+  const auto rooms = world.wait_for(backend.list_rooms());
+  ASSERT_FALSE(rooms);
+  EXPECT_THAT(rooms.error().message, testing::HasSubstr("`cuckoo cluster recover`"));
+  for (const load::NodeRef& node : list_role_nodes({kMixer})) {
+    if (node.get_id() == room->primary()) {
+      ASSERT_TRUE(cluster.apply_fault({}, {node}));
+    }
+  }
+  world.run_for(10s);
+  EXPECT_GT(ana.saved_frame_count + 50, ana.captured_payloads.size());
+  world.wait_for(cluster.recover_cluster());
+  world.run_for(60s);
+  EXPECT_TRUE(world.wait_for(backend.list_rooms())->empty());
+  const api::Take take = read_finished_take();
+  EXPECT_TRUE(take.description().is_interrupted());
+  expect_whole_stem(take, ana, 24s);
+  expect_whole_stem(take, cem, 20s);
+  EXPECT_TRUE(world.wait_for(backend.create_room({})));
+}
+
+TEST_F(RestoredEtcdTest, NodesThatAllRestartedWaitForTheStoresAndThenForTheRecovery) {
+  add_phone("cem");
+  world.run_for(2s);
+  sing_for(2s);
+  apply_command(pb::COMMAND_CLOSE);
+  world.run_for(5s);
+  restore_etcd({kCoordinator, kMixer, kStore});
+  start_nodes({kCoordinator, kMixer});
+  // The heartbeats raise etcd's revision above every store's.
+  world.run_for(3min);
+  expect_no_answer_from_etcd("0 of 3 stores have confirmed");
+  start_nodes({kStore});
+  expect_no_answer_from_etcd("`cuckoo cluster recover`");
+  EXPECT_FALSE(was_room_written());
+  world.wait_for(cluster.recover_cluster());
+  world.run_for(10s);
+  EXPECT_TRUE(world.wait_for(backend.list_rooms())->empty());
   EXPECT_TRUE(world.wait_for(backend.erase_user("cem"))->is_complete());
 }
 
-TEST_F(RestoredEtcdTest, UnnoticedRestoreRepeatsNoTakeId) {
-  back_up_etcd_and_record_takes();
-  for (const char* user_id : {"cem", "dan"}) {
-    restore_etcd({load::Role::kCoordinator, load::Role::kMixer, load::Role::kStore});
-    expect_new_take_is_saved(add_phone(user_id));
-  }
-}
-
-TEST_F(RestoredEtcdTest, RestartWithACurrentRecordSkipsNoSequence) {
+TEST_F(RestoredEtcdTest, BackupThatTheStoresCannotTellFromEtcdRepeatsNoTakeId) {
+  const std::string key = cluster::get_room_key(take_id.room_id);
+  const std::string record_bytes = backup_.get_entry(key).value;
   sing_for(2s);
   backup_ = simulation.etcd.get_key_space();
-  restore_etcd({load::Role::kCoordinator, load::Role::kMixer, load::Role::kStore});
-  EXPECT_LT(apply_command(pb::COMMAND_STOP).sequence(), take_id.number + 20);
+  ASSERT_TRUE(backup_.commit({.puts = {{key, record_bytes}}}));
+  restore_etcd({kCoordinator, kMixer, kStore});
+  start_nodes({kCoordinator, kMixer, kStore});
+  expect_no_answer_from_etcd("the stores have a take that room");
+  EXPECT_FALSE(was_room_written());
 }
 
-// Expected failure (WRONG-82): no node notices the restore, and the placement precedes the stores.
-TEST_F(RestoredEtcdTest, KnownIssueTakeNumbersGoBackIfTheStoresStartLast) {
-  back_up_etcd_and_record_takes();
-  restore_etcd({load::Role::kCoordinator, load::Role::kMixer, load::Role::kStore}, 0s);
-  const std::vector<load::NodeRef> stores = list_role_nodes({load::Role::kStore});
-  ASSERT_TRUE(cluster.apply_fault({}, stores));
-  world.run_for(20s);
-  ASSERT_TRUE(cluster.undo_fault({}, stores));
-  world.run_for(20s);
+TEST_F(RestoredEtcdTest, RestartOfEverythingOnTheCurrentDataNeedsNoCommand) {
   sing_for(2s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_GT(take_id.number, last_sequence_) << "WRONG-82", "WRONG-82");
+  backup_ = simulation.etcd.get_key_space();
+  restore_etcd({kCoordinator, kMixer, kStore});
+  start_nodes({kCoordinator, kMixer, kStore});
+  EXPECT_LT(apply_command(pb::COMMAND_STOP).sequence(), take_id.number + 20);
 }
 
 TEST_F(OutageTest, LeaveOfAReplacedAppDoesNotUnseatItsSuccessor) {
@@ -460,6 +445,7 @@ TEST_F(OutageTest, LossOfEtcdLosesNoFrameOfAnOnlineOrOfflineSinger) {
   ana.go_offline();
   world.run_for(5s);
   simulation.etcd.lose_all_data();
+  cluster.recover_cluster();
   world.run_for(100s);
   ana.go_online();
   world.run_for(30s);

@@ -281,6 +281,7 @@ TEST_F(UploadPermissionTest, TakeThatTheStoresRecoveredAcceptsASegmentThatTheyMi
     ASSERT_TRUE(cluster.apply_fault({}, {node}));
   }
   simulation.etcd.lose_all_data();
+  cluster.recover_cluster();
   world.run_for(90s);
   for (const uint32_t first_index : {1100, 1000}) {
     pb::UploadRequest upload = make_upload(first_index, first_index + 100);
@@ -306,6 +307,7 @@ TEST_F(UploadPermissionTest, AcknowledgedMuteOutlivesEtcdTheMixersAndAPowerLossO
       get_frame_index(apply_command(pb::COMMAND_SET_MUTED, "ana", true).tick());
   ASSERT_TRUE(cluster.apply_fault({}, mixers) && cluster.apply_fault({}, stores));
   simulation.etcd.lose_all_data();
+  cluster.recover_cluster();
   ASSERT_TRUE(cluster.undo_fault({}, stores));
   world.run_for(3min);
   EXPECT_EQ(send_upload(ana, make_upload(0, 450)), fmt::format("{}-450", mute_index + kSkewFrames));
@@ -442,6 +444,7 @@ TEST_F(UploadPermissionTest, TakeKeepsItsCaptureWindowsWhenEtcdIsLost) {
       get_frame_index(apply_command(pb::COMMAND_SET_MUTED, "ana", true).tick());
   ASSERT_EQ(send_upload(ana, make_upload(0, 50)), "");
   simulation.etcd.lose_all_data();
+  cluster.recover_cluster();
   world.run_for(90s);
   EXPECT_EQ(send_upload(ana, make_upload(50, 450)),
             fmt::format("{}-450", mute_index + kSkewFrames));
@@ -454,6 +457,7 @@ TEST_F(UploadPermissionTest, TakeKeepsItsCaptureWindowsWhenEtcdIsLost) {
 TEST_F(UploadPermissionTest, TakeWithoutASavedFrameAcceptsUploadsAfterEtcdIsLost) {
   world.run_for(3s);
   simulation.etcd.lose_all_data();
+  cluster.recover_cluster();
   world.run_for(90s);
   ASSERT_EQ(send_upload(ana, make_upload(0, 450)), "");
   read_finished_take();
@@ -472,6 +476,7 @@ TEST_F(UploadPermissionTest, TakeThatOutlivesEtcdAndItsMixersAcceptsUploadsExcep
     ASSERT_TRUE(cluster.apply_fault({}, {node}));
   }
   simulation.etcd.lose_all_data();
+  cluster.recover_cluster();
   world.run_for(60s);
   EXPECT_FALSE(read_finished_take().is_complete());
   EXPECT_EQ(send_upload(ana, make_upload(0, 450)), fmt::format("{}-450", mute_index + kSkewFrames));
@@ -490,6 +495,7 @@ TEST_F(UploadPermissionTest, SingerWithoutASavedFrameStaysErasedWhenEtcdIsLost) 
   const UploadingMember ben = join_room("ben");
   world.run_for(3s);
   simulation.etcd.lose_all_data();
+  cluster.recover_cluster();
   const Time deadline = app.now() + 120s;
   while (true) {
     const Result<api::Erasure> erasure = world.wait_for(backend.erase_user("ana"));

@@ -83,7 +83,8 @@ function renderNode(node) {
 }
 
 /** @param {ClusterStatus} status */
-function renderNotices({ is_stale: isStale, unreachable_room_count: roomCount, ...status }) {
+function renderNotices({ is_stale: isStale, unreachable_room_count: roomCount = 0, ...status }) {
+  if (status.required_action) return [components.renderBanner(status.required_action)];
   if (isStale)
     return [components.renderBanner("Not up to date: the coordinator cannot reach etcd")];
   const notices = [
@@ -106,6 +107,11 @@ function renderFailureBanner(nodes) {
   return components.renderBanner(`${count} down or unreachable: ${ids.join(", ")}`);
 }
 
+/** @param {number | undefined} count */
+function formatKnownCount(count) {
+  return count === undefined ? "unknown" : formatCount(count);
+}
+
 /** @returns {View} */
 export function createClusterView() {
   return async () => {
@@ -114,10 +120,10 @@ export function createClusterView() {
     const nodes = status.nodes.sort(compareNodes);
     const upCount = nodes.filter((node) => node.state === "up").length;
     const statistics = [
-      ["Rooms", formatCount(status.room_count), "open"],
+      ["Rooms", formatKnownCount(status.room_count), "open"],
       ["Members", formatCount(status.member_count), "singers and listeners"],
       ["Capacity used", `${Math.round(100 * getSeatUtilization(status))}%`, formatSeats(status)],
-      ["Failovers", formatCount(status.takeover_count), "rooms taken over"],
+      ["Failovers", formatKnownCount(status.takeover_count), "rooms taken over"],
       ["Nodes up", formatCount(upCount), `of ${formatCount(nodes.length)}`],
     ];
     return [

@@ -29,10 +29,12 @@ interface ClusterStatus {
   nodes: ClusterNode[];
   seat_capacity: number;
   reserved_seats: number;
-  room_count: number;
+  room_count?: number;
   member_count: number;
-  takeover_count: number;
-  unreachable_room_count: number;
+  takeover_count?: number;
+  unreachable_room_count?: number;
+  incarnation?: number;
+  required_action?: string;
   refusal_reason: string;
   is_stale: boolean;
 }

@@ -31,11 +31,19 @@ void print_cluster_status(const api::ClusterStatus& status) {
                     api::format_enum(node.state()), node.rack(), describe_node_load(node)});
   }
   print_table(rows);
+  const auto format_count = [](bool is_known, uint64_t count) {
+    return is_known ? std::to_string(count) : "unknown";
+  };
   fmt::print(
       "\nnodes up: {} of {}, rooms: {}, members: {}, seats reserved: {} of {}, failovers: {}\n",
       std::ranges::count(status.nodes(), api::NODE_STATE_UP, &api::Node::state),
-      status.nodes_size(), status.room_count(), status.member_count(), status.reserved_seats(),
-      status.seat_capacity(), status.takeover_count());
+      status.nodes_size(), format_count(status.has_room_count(), status.room_count()),
+      status.member_count(), status.reserved_seats(), status.seat_capacity(),
+      format_count(status.has_takeover_count(), status.takeover_count()));
+  if (status.has_required_action()) {
+    fmt::print("not up to date: {}\n", status.required_action());
+    return;
+  }
   if (status.is_stale()) fmt::print("not up to date: the coordinator cannot reach etcd\n");
   if (status.unreachable_room_count() != 0)
     fmt::print("rooms whose mixer does not answer: {}\n", status.unreachable_room_count());

@@ -1,6 +1,9 @@
+#include <fmt/format.h>
+
 #include <CLI/CLI.hpp>
 
 #include "app/cli/commands.h"
+#include "app/local_cluster/cluster_administration.h"
 #include "app/local_cluster/credentials.h"
 #include "app/local_cluster/etcd_rejoin.h"
 #include "app/node/node.h"
@@ -38,6 +41,15 @@ void add_setting_flags(CLI::App& command, const std::vector<Setting>& settings) 
   }
 }
 
+void apply_given_flags(const CLI::App& command, const std::vector<Setting>& flags,
+                       const std::vector<Setting>& settings) {
+  for (size_t index = 0; index < settings.size(); ++index) {
+    if (command.count(config::get_flag_name(flags[index].key)) == 0) continue;
+    std::visit([&]<typename T>(T* variable) { *variable = *std::get<T*>(flags[index].variable); },
+               settings[index].variable);
+  }
+}
+
 /// Runs the node with the settings of `file`, overridden by the flags that were given.
 Status run_configured_node(const CLI::App& command, NodeConfig& flag_values,
                            const std::string& file) {
@@ -46,12 +58,7 @@ Status run_configured_node(const CLI::App& command, NodeConfig& flag_values,
   if (!file.empty()) {
     if (Status status = config::load_settings(file, settings); !status) return status;
   }
-  const std::vector<Setting> flags = config::bind_node_settings(flag_values);
-  for (size_t index = 0; index < settings.size(); ++index) {
-    if (command.count(config::get_flag_name(flags[index].key)) == 0) continue;
-    std::visit([&]<typename T>(T* variable) { *variable = *std::get<T*>(flags[index].variable); },
-               settings[index].variable);
-  }
+  apply_given_flags(command, config::bind_node_settings(flag_values), settings);
   return node::run_node(config);
 }
 
@@ -105,6 +112,72 @@ void register_etcd_command(CLI::App& app, Context& context) {
   });
 }
 
+/// Adds a command that needs only etcd, and `action` with the etcd settings and the timeout.
+CLI::App& add_cluster_command(CLI::App& group, Context& context, const std::string& name,
+                              const std::string& help,
+                              const std::function<Status(const NodeConfig&, Duration)>& action) {
+  struct Arguments {
+    std::string file;
+    NodeConfig flag_values{config::Role::kStore};
+    uint32_t timeout_s = 60;
+  };
+  const auto arguments = std::make_shared<Arguments>();
+  CLI::App& command = *group.add_subcommand(name, help);
+  command.add_option("--config", arguments->file, "Any node's TOML file, for its etcd settings")
+      ->type_name("FILE");
+  add_setting_flags(command, config::bind_etcd_settings(arguments->flag_values));
+  add_setting_flags(command,
+                    {{"timeout_s", &arguments->timeout_s, "How long to wait for answers"}});
+  context.set_action(command, [=, &command]() -> Status {
+    NodeConfig config(config::Role::kStore);
+    if (!arguments->file.empty()) {
+      Status status = config::load_settings(arguments->file, config::bind_all_settings(config));
+      if (!status) return status;
+    }
+    apply_given_flags(command, config::bind_etcd_settings(arguments->flag_values),
+                      config::bind_etcd_settings(config));
+    return action(config, std::chrono::seconds(arguments->timeout_s));
+  });
+  return command;
+}
+
+Status run_recovery(const NodeConfig& config, const store::RecoveryOptions& options) {
+  const Result<store::MapPointer> map = local_cluster::recover_cluster(config, options);
+  if (!map) return map.error();
+  std::vector<std::string> store_ids;
+  for (const pb::PlacedStore& store : (*map)->stores()) store_ids.push_back(store.node_id());
+  log_info(
+      "incarnation {} has begun with the stores {}. If the cluster had others with data, their "
+      "takes are not found until they run",
+      (*map)->incarnation(), fmt::join(store_ids, ", "));
+  return {};
+}
+
+void register_cluster_commands(CLI::App& app, Context& context) {
+  CLI::App& group = *app.add_subcommand("cluster", "Create a cluster, or replace its etcd");
+  group.require_subcommand(1);
+  add_cluster_command(group, context, "init", "Create a new cluster in an empty etcd",
+                      [](const NodeConfig& config, Duration timeout) {
+                        Status status = local_cluster::initialize_cluster(config, timeout);
+                        if (status) log_info("created a cluster; it needs three running stores");
+                        return status;
+                      });
+  const auto options = std::make_shared<store::RecoveryOptions>();
+  CLI::App& recover = add_cluster_command(
+      group, context, "recover", "Continue on an empty or restored etcd. Ends all open rooms",
+      [options](const NodeConfig& config, Duration timeout) {
+        options->timeout = timeout;
+        return run_recovery(config, *options);
+      });
+  recover.add_option("--stores", options->store_ids, "The ids of all stores that have their data")
+      ->delimiter(',')
+      ->required();
+  add_setting_flags(
+      recover, {{"force", &options->is_forced, "Also if no node has found that etcd lacks data"},
+                {"accept_missing_quorum", &options->accepts_missing_quorum,
+                 "Also if two replicas of a placement group are gone. That group waits for them"}});
+}
+
 }  // namespace
 
 void register_server_commands(CLI::App& app, Context& context) {
@@ -113,6 +186,7 @@ void register_server_commands(CLI::App& app, Context& context) {
     register_node_command(app, context, role);
   }
   register_secrets_command(app, context);
+  register_cluster_commands(app, context);
   register_etcd_command(app, context);
 }
 

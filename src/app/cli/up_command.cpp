@@ -16,7 +16,7 @@ using local_cluster::LocalCluster;
 constexpr int kMaxMixerCount = 1000;
 constexpr int kMaxStoreCount = 100;
 constexpr int kMaxCoordinatorCount = 9;
-constexpr Duration kSlowStartDuration = 20s;
+constexpr Duration kSlowStartDuration = 10s;
 
 struct UpOptions {
   local_cluster::ClusterOptions cluster{.base_port = 7400};
@@ -110,6 +110,16 @@ bool is_own_client_file(const std::filesystem::path& client_file) {
          *text == config::format_client_config({client->coordinators, client->api_key});
 }
 
+std::string format_recovery_command(LocalCluster& cluster) {
+  std::vector<std::string> store_ids;
+  for (const LocalCluster::Node& node : cluster.get_nodes()) {
+    if (node.config.role == config::Role::kStore) store_ids.push_back(node.config.id);
+  }
+  return fmt::format("cuckoo cluster recover --config {} --stores {}",
+                     cluster.get_node(store_ids.front()).get_config_file().string(),
+                     fmt::join(store_ids, ","));
+}
+
 Status run_local_cluster(UpOptions options) {
   platform::EventLoop loop;
   bool is_stopping = false;
@@ -135,10 +145,7 @@ Status run_local_cluster(UpOptions options) {
     return Error{ErrorCode::kConflict, status.error().message + "; choose another --base-port"};
   }
   if (!status) return status;
-  // The file exists once the cluster has been ready.
-  const bool is_initialized = exists(NodeCounts::get_path(options), ignored);
   for (LocalCluster::Node& node : cluster.get_nodes()) {
-    node.config.is_cluster_initialized = is_initialized;
     node.config.engine = options.engine;
     node.config.thread_seat_limit = options.thread_seat_limit;
   }
@@ -147,20 +154,18 @@ Status run_local_cluster(UpOptions options) {
   log_info("starting {} processes; each logs to {}", cluster.get_processes().size(),
            (options.cluster.data_directory / "NODE/log").string());
   status = cluster.start_nodes();
-  Time hint_time = is_initialized ? loop.now() + kSlowStartDuration : Time::max();
+  Time hint_time = loop.now() + kSlowStartDuration;
   const auto poll_start = [&] {
     if (loop.now() > hint_time) {
       hint_time = Time::max();
-      log_warning(
-          "not ready yet. If etcd and every store have lost their data, the stores wait for it "
-          "(docs/runbooks/etcd-lost.md)");
+      log_warning("not ready yet. If etcd has lost its data, run in another terminal: {}",
+                  format_recovery_command(cluster));
     }
     return wait_for_signal(1ms);
   };
   if (status) status = cluster.wait_until_ready(poll_start);
   if (is_stopping) return {};
   if (status) status = save_node_counts(options);
-  if (status) status = cluster.mark_initialized();
   if (status) status = config::save_client_config(client_file, cluster.get_client_config());
   if (!status) return status;
 

@@ -56,8 +56,6 @@ std::vector<Setting> bind_role_settings(NodeConfig& config) {
   if (config.role == Role::kStore) {
     return {
         {"data_dir", &config.data_dir, "Required. Directory of this store's data"},
-        {"is_cluster_initialized", &config.is_cluster_initialized,
-         "Set after the cluster's first start. Empty stores then never form a new cluster"},
         {"retention_days", &config.retention_days,
          "Finished takes older than this are deleted. 0: never"},
         {"absent_timeout_s", &config.absent_timeout_s,
@@ -106,6 +104,18 @@ std::vector<Setting> bind_node_settings(NodeConfig& config) {
   for (const auto bind : {bind_common_settings, bind_etcd_settings, bind_role_settings}) {
     std::ranges::move(bind(config), std::back_inserter(settings));
   }
+  return settings;
+}
+
+std::vector<Setting> bind_all_settings(NodeConfig& config) {
+  std::vector<Setting> settings = bind_node_settings(config);
+  const Role own_role = config.role;
+  for (const Role role : {Role::kMixer, Role::kStore, Role::kCoordinator}) {
+    config.role = role;
+    if (role != own_role)
+      std::ranges::move(bind_role_settings(config), std::back_inserter(settings));
+  }
+  config.role = own_role;
   return settings;
 }
 

@@ -42,7 +42,6 @@ struct NodeConfig {
   uint32_t extra_silence_timeout_s = 0;
 
   std::filesystem::path data_dir;
-  bool is_cluster_initialized = false;
   uint32_t retention_days = 0;
   uint32_t absent_timeout_s = 0;
   uint32_t lost_timeout_s = 0;
@@ -60,6 +59,8 @@ struct NodeConfig {
 
 /// Returns the settings that config.role has. Each is both a TOML key and a flag.
 std::vector<Setting> bind_node_settings(NodeConfig& config);
+/// The settings of every role.
+std::vector<Setting> bind_all_settings(NodeConfig& config);
 
 /// Returns the subset that says how to reach etcd.
 std::vector<Setting> bind_etcd_settings(NodeConfig& config);

@@ -1,1 +1,1 @@
-cuckoo_add_module(local_cluster DEPENDS cuckoo_config cuckoo_etcd cuckoo_platform_server)
+cuckoo_add_module(local_cluster DEPENDS cuckoo_config cuckoo_etcd cuckoo_platform_server cuckoo_store_client)

@@ -6,6 +6,7 @@
 #include "base/log.h"
 #include "platform/etcd/membership.h"
 #include "platform/files.h"
+#include "platform/http_client.h"
 #include "platform/tcp.h"
 
 namespace cuckoo::local_cluster {
@@ -39,6 +40,30 @@ Status remove_rejoin_marker(const std::filesystem::path& data_directory) {
                fmt::format("cannot delete {}: {}", marker.string(), error.message())};
 }
 
+/// A new member takes its cluster id from the first peer that answers. With that of a lost etcd,
+/// it would never catch up.
+Status check_peers_share_cluster(platform::EventLoop& loop, etcd::Client& client,
+                                 const platform::TlsContext& tls) {
+  const auto peer_urls = loop.run_until_ready(etcd::list_peer_urls(client));
+  if (!peer_urls) return {};  // The replacement waits for etcd.
+  const auto http_client =
+      platform::create_http_client(loop, platform::create_tcp_connector(loop), tls);
+  std::map<std::string, std::vector<std::string>> urls_by_cluster_id;
+  for (const std::string& url : *peer_urls) {
+    const Result<http::Response> response =
+        loop.run_until_ready(http_client->send_request(url, {.target = "/members"}, 1s));
+    if (response && response->headers.contains("x-etcd-cluster-id"))
+      urls_by_cluster_id[response->headers.at("x-etcd-cluster-id")].push_back(url);
+  }
+  if (urls_by_cluster_id.size() <= 1) return {};
+  const auto minority = std::ranges::min_element(
+      urls_by_cluster_id, {}, [](const auto& entry) { return entry.second.size(); });
+  return Error{ErrorCode::kConflict,
+               fmt::format("the member at {} runs on the data of another etcd cluster, as from "
+                           "before a loss of etcd; stop it, and rejoin it afterwards",
+                           fmt::join(minority->second, ", "))};
+}
+
 }  // namespace
 
 bool has_etcd_data(const std::filesystem::path& data_directory) {
@@ -61,6 +86,7 @@ Result<std::unique_ptr<platform::ChildProcess>> rejoin_etcd_member(
   if (!tls) return tls.error();
   etcd::Client client(loop, platform::create_tcp_connector(loop), *tls,
                       client_config.etcd_endpoints);
+  if (Status status = check_peers_share_cluster(loop, client, *tls); !status) return status.error();
   const Time deadline = loop.now() + options.timeout;
   log_info("replacing etcd member {} with a learner", options.name);
   const Result<etcd::Learner> learner = loop.run_until_ready(

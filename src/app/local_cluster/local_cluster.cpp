@@ -7,6 +7,7 @@
 #include <csignal>
 
 #include "app/config/secret_file.h"
+#include "app/local_cluster/cluster_administration.h"
 #include "base/check.h"
 #include "platform/http_client.h"
 
@@ -102,7 +103,12 @@ Status LocalCluster::plan_node(Role role, size_t index) {
 }
 
 Status LocalCluster::start_nodes() {
+  const bool is_new = std::ranges::none_of(nodes_, [](const Node& node) {
+    std::error_code ignored;
+    return exists(node.get_config_file(), ignored) || exists(node.config.data_dir, ignored);
+  });
   Status status = etcd_.start_members();
+  if (status && is_new) status = initialize_cluster();
   for (Node& node : nodes_) {
     if (status) status = start_node(node);
   }
@@ -117,14 +123,20 @@ Status LocalCluster::start_node(Node& node) const {
                              "--config", node.get_config_file()});
 }
 
-Status LocalCluster::mark_initialized() {
-  for (Node& node : nodes_) {
-    if (node.config.role != Role::kStore || std::exchange(node.config.is_cluster_initialized, true))
-      continue;
-    Status status = save_settings(node.get_config_file(), bind_node_settings(node.config));
-    if (!status) return status;
+Status LocalCluster::initialize_cluster() const {
+  const Status status = local_cluster::initialize_cluster(etcd_.create_node_config());
+  // An earlier start can have ended before it started a node.
+  return status.has_error(ErrorCode::kConflict) ? Status() : status;
+}
+
+Status LocalCluster::recover_cluster() const {
+  store::RecoveryOptions options;
+  for (const Node& node : nodes_) {
+    if (node.config.role == Role::kStore && node.process.is_running())
+      options.store_ids.insert(node.config.id);
   }
-  return {};
+  const auto map = local_cluster::recover_cluster(etcd_.create_node_config(), options);
+  return map ? Status() : map.error();
 }
 
 Status LocalCluster::wait_until_ready(const std::function<bool()>& is_cancelled) {

@@ -44,8 +44,10 @@ class LocalCluster {
   /// Waits until every node's /readyz succeeds. Fails if a process exits, or once `is_cancelled`
   /// returns true.
   Status wait_until_ready(const std::function<bool()>& is_cancelled = {});
-  /// Sets is_cluster_initialized in the stores' files, for their later starts.
-  Status mark_initialized();
+  /// Runs `cuckoo cluster init`. start_nodes() does so if no node has run in the directory.
+  Status initialize_cluster() const;
+  /// Runs `cuckoo cluster recover` with the stores that run.
+  Status recover_cluster() const;
 
   std::vector<Node>& get_nodes() { return nodes_; }
   /// `id` is a role and an index from 0, as in "mixer-0".

@@ -101,10 +101,11 @@ Status LocalEtcd::start_members(const std::vector<Member*>& members) {
     if (!is_new_cluster && !has_member_data(*member)) empty_members.push_back(member);
   }
   if (2 * empty_members.size() >= members_.size()) {
-    return Error{ErrorCode::kDataLoss,
-                 fmt::format("{} of {} etcd members lost their data, so no quorum remains; delete "
-                             "{}/etcd-* to start without the open rooms (finished takes are kept)",
-                             empty_members.size(), members_.size(), directory_.string())};
+    return Error{
+        ErrorCode::kDataLoss,
+        fmt::format("{} of {} etcd members lost their data, so no quorum remains; delete "
+                    "{}/etcd-* and follow docs/runbooks/etcd-lost.md (finished takes are kept)",
+                    empty_members.size(), members_.size(), directory_.string())};
   }
   for (Member* member : members) {
     if (std::ranges::count(empty_members, member) != 0) continue;

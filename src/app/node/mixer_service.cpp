@@ -222,9 +222,9 @@ class MixerService final : public Service {
         std::bind_front(&Platform::create_loop_connector, &context.platform),
         context.cluster_secrets);
     options.create_take_writer = [&transport](Environment environment, auto saved_handler) {
-      return store::create_take_writer(
-          {environment.scheduler, environment.random, transport, environment.key_value_store},
-          std::move(saved_handler));
+      return store::create_take_writer({environment.scheduler, environment.random, transport,
+                                        environment.key_value_store, environment.etcd_guard},
+                                       std::move(saved_handler));
     };
   }
 

@@ -10,7 +10,6 @@
 #include "app/config/addresses.h"
 #include "app/config/etcd_connection.h"
 #include "app/config/secret_file.h"
-#include "app/node/cluster_marker.h"
 #include "app/node/logging.h"
 #include "app/node/monitoring.h"
 #include "app/node/service.h"
@@ -93,16 +92,15 @@ Status run_service(const ServiceContext& context, const platform::TlsTransport& 
   Service& service = **created;
   platform::EventLoop& loop = context.platform.get_loop();
   bool is_draining = false;
-  if (context.config.role != config::Role::kStore) {
-    const uint64_t cluster_id = derive_cluster_id(context.cluster_secrets.front());
-    write_cluster_marker_when_map_exists(
-        context.environment,
-        get_cluster_marker_path(cluster_id, context.config.cluster_secret_file));
-  }
 
   const auto collect_metrics = [&](Metrics& metrics) {
     metrics.push_back({"cuckoo_etcd_connected", "1 if the node renewed its lease recently.",
                        static_cast<double>(context.directory.is_connected())});
+    const cluster::EtcdGuard& guard = context.environment.etcd_guard;
+    metrics.push_back(
+        {"cuckoo_etcd_refused",
+         "1 while etcd is empty, a backup or another cluster's, until an operator acts.",
+         static_cast<double>(!guard.get_refusal_reason().empty())});
     transport.collect_metrics(metrics);
     service.collect_metrics(metrics);
   };
@@ -156,8 +154,6 @@ Status run_node(const NodeConfig& config, Platform& platform) {
   if (!bound_address) return bound_address.error();
   Result<pb::NodeRecord> record = describe_node(config, *bound_address);
   if (!record) return record.error();
-  record->set_is_cluster_initialized(config.role != config::Role::kStore &&
-                                     has_cluster_marker(*secrets, config.cluster_secret_file));
   if (Status status = configure_logging(config.log_format, record->id()); !status) return status;
 
   SecureRandom random;
@@ -173,13 +169,15 @@ Status run_node(const NodeConfig& config, Platform& platform) {
   cluster::EncryptingStore encrypting_store(
       upgrading_store, random, *secrets,
       {cluster::kRoomPrefix, cluster::kEventSegmentPrefix, store::kSealPrefix});
-  const Environment environment{platform.get_scheduler(), random, transport,
-                                platform.wrap_key_value_store(encrypting_store)};
+  cluster::EtcdGuard guard(platform.get_scheduler(), random,
+                           platform.wrap_key_value_store(encrypting_store));
+  const Environment environment{platform.get_scheduler(), random, transport, guard, guard};
   cluster::NodeDirectory directory(environment, *record);
   etcd_client.get_selector().set_node_counter(
       [&directory] { return directory.get_nodes().size(); });
   cluster::RelayingStore relaying_store(environment, directory);
-  const Environment service_environment{environment.scheduler, random, transport, relaying_store};
+  const Environment service_environment{environment.scheduler, random, transport, relaying_store,
+                                        guard};
   return run_service({config, platform, service_environment, directory, *secrets}, transport);
 }
 

@@ -1,6 +1,5 @@
 #include <malloc.h>
 
-#include "app/node/cluster_marker.h"
 #include "app/node/service.h"
 #include "base/log.h"
 #include "store/replica/store_node.h"
@@ -9,8 +8,7 @@ namespace cuckoo::node {
 namespace {
 
 store::StoreOptions choose_store_options(const config::NodeConfig& config) {
-  store::StoreOptions options{.retention = std::chrono::days(config.retention_days),
-                              .is_cluster_initialized = config.is_cluster_initialized};
+  store::StoreOptions options{.retention = std::chrono::days(config.retention_days)};
   const auto override_option = [](auto& option, uint32_t value, auto unit) {
     if (value != 0) option = value * unit;
   };
@@ -61,21 +59,13 @@ class StoreService final : public Service {
     if (!chunk_store) return chunk_store.error();
     chunk_store_ = std::move(*chunk_store);
     store::StoreOptions options = choose_store_options(config);
-    options.cluster_id = derive_cluster_id(context.cluster_secrets.front());
-    for (const auto& secret : context.cluster_secrets)
-      options.secret_cluster_ids.insert(derive_cluster_id(secret));
     // A file instead of a setting: it applies to one successful start, and a missed mount lacks it.
     std::error_code error;
     const auto accept_file = std::filesystem::path(config.data_dir) / "accept-data-loss";
     options.accepts_data_loss = std::filesystem::exists(accept_file, error);
     if (error) return config::make_setting_error("data_dir", error.message());
-    options.is_cluster_initialized |= has_cluster_marker(context.cluster_secrets, config.data_dir);
     store_node_ =
         store::create_store_node(context.environment, context.directory, *chunk_store_, options);
-    if (!config.is_cluster_initialized) {
-      write_cluster_marker_when_ready(context.environment.scheduler, *store_node_,
-                                      get_cluster_marker_path(options.cluster_id, config.data_dir));
-    }
     if (options.accepts_data_loss)
       delete_file_when_ready(context.environment.scheduler, *store_node_, accept_file);
     return {};

@@ -256,7 +256,7 @@ TEST_F(TakeApiTest, OpenTakeIsNeverUnknownBetweenALossOfEtcdAndItsSeal) {
   for (const uint32_t number : {1, 3}) finish_take(number);
   cluster.append_range({kRoomId, 5}, 0, 10);
   ASSERT_TRUE(cluster.wait_until_saved());
-  cluster.simulation.etcd.lose_all_data();
+  cluster.replace_etcd();
   cluster.run_for(10s);
   for (const char* method : {"GET", "DELETE"}) {
     EXPECT_TRUE(call_api<api::Take>(method, get_take_path(5)).has_error(ErrorCode::kUnavailable));

@@ -94,6 +94,7 @@ TEST_F(EventFeedTest, CursorAndEventsOfALostEtcdAreNotServed) {
   for (int round = 0; round < 12; ++round) {
     const std::string old_cursor = get_cursor();
     simulation.etcd.lose_all_data();
+    simulation.start_new_incarnation();
     world.run_for(5s);
     const std::string cursor = get_cursor();
     for (int index = 0; index < 8; ++index) create_room();
@@ -186,7 +187,7 @@ struct FeedNode : TestNode {
       : TestNode(simulation, node_id, pb::NODE_ROLE_COORDINATOR),
         store(node.key_value_store, node.random, std::move(secrets),
               {cluster::kEventSegmentPrefix}),
-        feed({node.process, node.random, node.transport, store}, directory) {
+        feed({node.process, node.random, node.transport, store, node.key_value_store}, directory) {
     feed.start_watch();
   }
   ~FeedNode() { node.process.kill(); }

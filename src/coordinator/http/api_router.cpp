@@ -81,6 +81,15 @@ const char* get_public_message(ErrorCode code) {
   }
 }
 
+/// Most failures of an unusable etcd reach the caller as those of a mixer or a store.
+Error add_required_action(Error error, const std::string& action) {
+  const bool is_outage = error.code == ErrorCode::kUnavailable ||
+                         error.code == ErrorCode::kNoCapacity ||
+                         error.code == ErrorCode::kUnknownOutcome;
+  if (is_outage && error.message.find(action) == std::string::npos) error.message += "; " + action;
+  return error;
+}
+
 }  // namespace
 
 Status check_text_size(std::string_view name, std::string_view text, size_t max_bytes) {
@@ -136,6 +145,15 @@ Future<http::Response> ApiRouter::handle_request(http::Request request, api::Tar
   return make_ready_future(std::move(response));
 }
 
+ApiReply ApiRouter::call_handler(const Route& route, ApiRequest request) {
+  if (route.needs_index && !route.reports_staleness) {
+    const Status status = co_await confirmation_.confirm_etcd();
+    if (!status) co_return Error{ErrorCode::kUnavailable, status.error().message};
+  }
+  ApiReply reply = route.handler(std::move(request));
+  co_return co_await reply;
+}
+
 Future<http::Response> ApiRouter::run_handler(Entry& entry, Result<ApiRequest> request) {
   const Time start_time = scheduler_.now();
   Result<http::Response> result;
@@ -149,8 +167,9 @@ Future<http::Response> ApiRouter::run_handler(Entry& entry, Result<ApiRequest> r
         !request->ticket && !request->upload_claims && !request->query.contains("token");
     const auto forwarded =
         entry.route.needs_index && forwarder_ ? forwarder_(request->http) : std::nullopt;
-    ApiReply reply = forwarded ? *forwarded : entry.route.handler(std::move(*request));
+    ApiReply reply = forwarded ? *forwarded : call_handler(entry.route, std::move(*request));
     result = co_await reply;
+    if (!result) result = add_required_action(result.error(), etcd_guard_.get_refusal_reason());
     if (result) result = preconditions.check_response(std::move(*result));
     if (!result && !has_api_key) result = redact_error(entry, result.error());
   }

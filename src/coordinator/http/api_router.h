@@ -3,6 +3,7 @@
 #include "base/ids.h"
 #include "base/metrics.h"
 #include "coordinator/http/authenticator.h"
+#include "coordinator/rooms/etcd_confirmation.h"
 #include "protocol/api/json.h"
 #include "protocol/api/responses.h"
 #include "protocol/api/target.h"
@@ -73,13 +74,19 @@ struct Route {
   bool has_audio_body = false;
   /// The handler reads the room index or the event feed, so it runs on an indexer.
   bool needs_index = false;
+  /// It does so before the stores have confirmed etcd too, and its answer says if it is stale.
+  bool reports_staleness = false;
 };
 
 /// Matches, authenticates and counts API requests, and turns errors into responses.
 class ApiRouter {
  public:
-  ApiRouter(const Scheduler& scheduler, const Authenticator& authenticator)
-      : scheduler_(scheduler), authenticator_(authenticator) {}
+  ApiRouter(const Scheduler& scheduler, const Authenticator& authenticator,
+            const cluster::EtcdGuard& etcd_guard, EtcdConfirmation& confirmation)
+      : scheduler_(scheduler),
+        authenticator_(authenticator),
+        etcd_guard_(etcd_guard),
+        confirmation_(confirmation) {}
 
   /// Returns an indexer's reply, or nothing if this coordinator is to answer the request.
   using Forwarder = std::function<std::optional<ApiReply>(const http::Request&)>;
@@ -103,6 +110,7 @@ class ApiRouter {
     Time next_log_time = Time::min();
   };
 
+  ApiReply call_handler(const Route& route, ApiRequest request);
   Future<http::Response> run_handler(Entry& entry, Result<ApiRequest> request);
   /// Moves the cause of a server error to the log, for a caller without the API key.
   Error redact_error(Entry& entry, const Error& error) const;
@@ -112,6 +120,8 @@ class ApiRouter {
 
   const Scheduler& scheduler_;
   const Authenticator& authenticator_;
+  const cluster::EtcdGuard& etcd_guard_;
+  EtcdConfirmation& confirmation_;
   std::vector<Entry> entries_;
   Forwarder forwarder_;
 };

@@ -116,7 +116,8 @@ void ClusterApi::add_routes(ApiRouter& router) {
   router.add_route({.method = "GET",
                     .path = "/v1/status",
                     .handler = [this](const ApiRequest&) { return get_status(); },
-                    .needs_index = true});
+                    .needs_index = true,
+                    .reports_staleness = true});
   router.add_route(
       {"DELETE", "/v1/nodes/{node_id}", std::bind_front(&ClusterApi::retire_node, this)});
   router.add_route(
@@ -158,16 +159,23 @@ std::map<std::string, pb::NodeRecord> ClusterApi::list_nodes() const {
 
 ApiReply ClusterApi::report_status(Future<> refreshed, Time min_store_status_time) {
   co_await refreshed;
-  co_await takeovers_.wait_for_count();
   api::ClusterStatus status;
-  status.set_is_stale(!directory_.is_connected() || !index_.is_loaded() || !roster_.is_loaded() ||
-                      !takeovers_.is_loaded() || index_.get_barrier().is_behind() ||
+  status.set_is_stale(!environment_.etcd_guard.is_usable() || !directory_.is_connected() ||
+                      !index_.is_loaded() || !roster_.is_loaded() || !takeovers_.is_loaded() ||
+                      index_.get_barrier().is_behind() ||
                       store_status_time_ < min_store_status_time);
-  status.set_room_count(std::ranges::count_if(
-      index_.get_rooms(), [](const auto& room) { return !room.second.position.is_closed; }));
-  status.set_unreachable_room_count(std::ranges::count_if(
-      index_.get_rooms(), [&](const auto& room) { return !monitor_.is_reachable(room.second); }));
-  status.set_takeover_count(takeovers_.get_count());
+  const cluster::EtcdGuard& guard = environment_.etcd_guard;
+  if (guard.is_usable()) status.set_incarnation(guard.get_incarnation());
+  if (!guard.get_refusal_reason().empty()) status.set_required_action(guard.get_refusal_reason());
+  if (index_.is_loaded()) {
+    status.set_room_count(std::ranges::count_if(
+        index_.get_rooms(), [](const auto& room) { return !room.second.position.is_closed; }));
+    status.set_unreachable_room_count(std::ranges::count_if(
+        index_.get_rooms(), [&](const auto& room) { return !monitor_.is_reachable(room.second); }));
+  }
+  // An earlier value would be below one that another coordinator has reported.
+  if (takeovers_.is_loaded() && guard.is_usable() && directory_.is_connected())
+    status.set_takeover_count(takeovers_.get_count());
   for (const auto& [node_id, record] : list_nodes()) {
     const pb::MixerLoad& load = (*status.add_nodes() = describe_node(record)).load();
     status.set_seat_capacity(status.seat_capacity() + load.seat_capacity());
@@ -176,6 +184,7 @@ ApiReply ClusterApi::report_status(Future<> refreshed, Time min_store_status_tim
   }
   status.set_refusal_reason(
       find_refusal_reason(status, monitor_, index_.get_barrier().get_commit_latency()));
+  if (status.has_required_action()) status.set_refusal_reason(status.required_action());
   if (status.refusal_reason().empty() && is_overloaded_())
     status.set_refusal_reason(directory_.get_self().id() + " is overloaded");
   co_return api::make_json_response(status);

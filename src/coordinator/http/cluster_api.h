@@ -23,7 +23,7 @@ class ClusterApi {
         store_(store),
         roster_(roster),
         is_overloaded_(std::move(is_overloaded)),
-        takeovers_(environment, monitor, index, roster) {}
+        takeovers_(environment, monitor, index) {}
 
   void add_routes(ApiRouter& router);
 

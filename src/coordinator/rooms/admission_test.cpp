@@ -265,6 +265,7 @@ TEST_F(AdmissionTest, FirstRoomAfterTheLossOfEtcdIsAdmitted) {
   ASSERT_EQ(call_api("POST", "/v1/rooms", "", make_key_header()).status, 201);
   for (const http::Headers& headers : {make_key_header(), http::Headers()}) {
     simulation.etcd.lose_all_data();
+    simulation.start_new_incarnation();
     world.run_for(4s);
     EXPECT_EQ(call_api("POST", "/v1/rooms", "", headers).status, 201);
   }

@@ -12,7 +12,7 @@ Future<Result<RoomEraser::UserRooms>> RoomEraser::find_user_rooms(std::string us
   const Status status = co_await index_.get_barrier().await_watch(IndexBarrier::Scope::kAllWrites);
   if (!status) co_return status.error();
   co_await scan_permit_.acquire_permit();
-  UserRooms rooms{.is_active = index_.may_restore_user_id(user_id)};
+  UserRooms rooms;
   for (const auto& [room_id, room] : index_.get_rooms()) {
     if (!room.may_have_user_id(user_id)) continue;
     if (protocol::is_user_active(room.parse_record(), user_id)) {

@@ -66,50 +66,10 @@ RoomIndex::Entry* RoomIndex::find_room(RoomId room_id) {
   return entry == rooms_.end() ? nullptr : &entry->second;
 }
 
-Result<pb::RoomBeforeRestore> RoomIndex::find_room_before_restore(
-    const pb::RoomBeforeRestoreRequest& request) const {
-  const bool has_read_restore = restore_revision_ == request.restore_revision();
-  const std::map<RoomId, Entry>& rooms = has_read_restore ? replaced_.rooms : rooms_;
-  pb::RoomBeforeRestore room;
-  room.set_index_revision(has_read_restore ? replaced_.revision : get_revision());
-  // Only an index of the history that the restore discarded has passed that revision without it.
-  if (room.index_revision() < request.restore_revision() ||
-      replaced_.restore_revision == request.restore_revision())
-    return Error{ErrorCode::kNotFound, "no index is from before restore_revision"};
-  if (has_read_restore && replaced_.changed_rooms.contains(request.room_id()))
-    return Error{ErrorCode::kNotFound, "the room has changed since restore_revision"};
-  if (const auto entry = rooms.find(request.room_id()); entry != rooms.end())
-    *room.mutable_record() = entry->second.parse_record();
-  return room;
-}
-
-bool RoomIndex::may_restore_user_id(const std::string& user_id) const {
-  if (restore_revision_ == 0) return false;
-  pb::RoomBeforeRestoreRequest request;
-  request.set_restore_revision(restore_revision_);
-  // Without an index from before the restore, a peer's later record can hold any user.
-  if (!find_room_before_restore(request) && std::ranges::any_of(rooms_, [&](const auto& room) {
-        return room.second.revision < restore_revision_;
-      }))
-    return true;
-  return std::ranges::any_of(replaced_.rooms, [&](const auto& room) {
-    const auto current = rooms_.find(room.first);
-    return current != rooms_.end() &&
-           current->second.revision < std::min(restore_revision_, room.second.revision) &&
-           room.second.may_have_user_id(user_id);
-  });
-}
-
 void RoomIndex::apply_changes(const std::vector<cluster::WatchEvent>& changes) {
   const bool is_listing = mirror_->is_listing();
-  if (mirror_->is_replacement()) replaced_ = {rooms_, {}, applied_revision_, restore_revision_};
   for (const cluster::WatchEvent& change : changes) apply_change(change, is_listing);
-  if (is_listing) {
-    std::erase_if(replaced_.rooms,
-                  [this](const auto& room) { return !rooms_.contains(room.first); });
-  }
-  applied_revision_ = mirror_->get_revision();
-  barrier_.record_progress(changes, applied_revision_);
+  barrier_.record_progress(changes, mirror_->get_revision());
 }
 
 // Most of a record is old events, which are hundreds of small messages.
@@ -127,14 +87,11 @@ bool RoomIndex::parse_change(const std::string& bytes, uint32_t known_sequence) 
 }
 
 void RoomIndex::apply_change(const cluster::WatchEvent& change, bool is_listing) {
+  // Earlier releases marked a restored etcd with the last of these.
   if (change.entry.key == cluster::kRoomBarrierKey ||
-      change.entry.key.starts_with(cluster::kRevisionPrefix))
+      change.entry.key.starts_with(cluster::kRevisionPrefix) ||
+      change.entry.key == cluster::kRoomPrefix + "restore")
     return;
-  if (change.entry.key == cluster::kRestoreKey) {
-    if (!is_listing) replaced_ = {};
-    restore_revision_ = change.is_deleted ? 0 : change.entry.revision;
-    return;
-  }
   const Result<RoomId> room_id =
       parse_room_id(std::string_view(change.entry.key).substr(cluster::kRoomPrefix.size()));
   Entry* entry = room_id ? find_room(*room_id) : nullptr;
@@ -144,7 +101,6 @@ void RoomIndex::apply_change(const cluster::WatchEvent& change, bool is_listing)
     log_error("ignoring the malformed room record of etcd revision {}", change.entry.revision);
     return;
   }
-  if (!is_listing && replaced_.rooms.erase(*room_id) != 0) replaced_.changed_rooms.insert(*room_id);
   if (change.is_deleted) {
     rooms_.erase(*room_id);
     return;

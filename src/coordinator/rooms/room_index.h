@@ -61,25 +61,10 @@ class RoomIndex {
     return mirror_ ? mirror_->get_revision() : 0;
   }
   Entry* find_room(RoomId room_id);
-  /// Of cluster::kRestoreKey, or 0.
-  [[nodiscard]] cluster::Revision get_restore_revision() const { return restore_revision_; }
-  [[nodiscard]] Result<pb::RoomBeforeRestore> find_room_before_restore(
-      const pb::RoomBeforeRestoreRequest& request) const;
-  /// True if a room's record is from a backup of etcd, and the later one that it may continue from
-  /// holds `user_id`.
-  [[nodiscard]] bool may_restore_user_id(const std::string& user_id) const;
   /// An answer from the index must pass it first.
   [[nodiscard]] IndexBarrier& get_barrier() const { return barrier_; }
 
  private:
-  struct ReplacedIndex {
-    /// Only the rooms that the replacement has, until their first change in it.
-    std::map<RoomId, Entry> rooms;
-    std::set<RoomId> changed_rooms;
-    cluster::Revision revision = 0;
-    cluster::Revision restore_revision = 0;
-  };
-
   void apply_changes(const std::vector<cluster::WatchEvent>& changes);
   void apply_change(const cluster::WatchEvent& change, bool is_listing);
   /// Fills `outline_`, and `changed_record_` with the state and the events after `known_sequence`.
@@ -88,10 +73,6 @@ class RoomIndex {
   Environment environment_;
   IndexBarrier& barrier_;
   std::map<RoomId, Entry> rooms_;
-  cluster::Revision applied_revision_ = 0;
-  cluster::Revision restore_revision_ = 0;
-  /// The index as it was when etcd was last replaced.
-  ReplacedIndex replaced_;
   /// Reused for their memory.
   pb::RoomRecordOutline outline_;
   pb::RoomRecord changed_record_;

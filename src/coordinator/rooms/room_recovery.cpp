@@ -3,15 +3,10 @@
 #include <algorithm>
 
 #include "base/log.h"
-#include "cluster/feed_events.h"
-#include "cluster/keys.h"
-#include "coordinator/timeout.h"
 
 namespace cuckoo::coordinator {
 namespace {
 constexpr Duration kProbeTimeout = 500ms;
-/// A room is placed without the stores' answer after this time.
-constexpr Duration kLaterTakeQueryTimeout = 100ms;
 constexpr Duration kSweepInterval = 1s;
 /// Leaves time for a member to return first, because only members know the room clock.
 constexpr Duration kSweepDelay = 5s;
@@ -26,14 +21,14 @@ constexpr Duration kRoutineProbeIntervalPerRoom = 10ms;
 
 RoomRecovery::RoomRecovery(Environment environment, const cluster::NodeDirectory& directory,
                            MixerMonitor& monitor, RoomIndex& index, RoomPlacer& placer,
-                           store::StoreClient& store)
+                           store::StoreClient& store, EtcdConfirmation& confirmation)
     : environment_(environment),
       directory_(directory),
       monitor_(monitor),
       index_(index),
       placer_(placer),
       store_(store),
-      restored_rooms_(environment, directory, index) {
+      confirmation_(confirmation) {
   sweep_rooms();
 }
 
@@ -60,17 +55,18 @@ Future<bool> RoomRecovery::recover_if_lost(VersionedRecord room, RoomTimeEstimat
   bool is_recovered = false;
   auto probe = probe_room(state.room_id(), state.placement(), estimate.is_requested_by_primary);
   const ProbeResult result = co_await probe;
-  Result<pb::RecoverRoomRequest> request = Error{ErrorCode::kConflict, "the room is not lost"};
-  if (result == ProbeResult::kLost) request = co_await prepare_recovery(room);
+  Status status = Error{ErrorCode::kConflict, "the room is not lost"};
+  if (result == ProbeResult::kLost) status = co_await check_record_is_current(room);
   if (result == ProbeResult::kServed) clock_waits_.erase_wait(state.room_id());
-  if (request) {
-    request->set_clock_fallback(sweep_fallback.value_or(
+  if (status) {
+    pb::RecoverRoomRequest request;
+    request.set_clock_fallback(sweep_fallback.value_or(
         clock_waits_.choose_fallback(state, estimate, environment_.scheduler.now())));
-    Result<pb::RoomState> recovered = co_await placer_.recover_room(state, estimate, *request);
+    Result<pb::RoomState> recovered = co_await placer_.recover_room(state, estimate, request);
     if (sweep_fallback && !room.record.open_takes().empty() &&
         recovered.has_error(ErrorCode::kNoCapacity)) {
-      request->set_may_defer_seats(true);
-      recovered = co_await placer_.recover_room(state, estimate, *request);
+      request.set_may_defer_seats(true);
+      recovered = co_await placer_.recover_room(state, estimate, request);
     }
     if (recovered) clock_waits_.erase_wait(state.room_id());
     if (recovered.has_error(ErrorCode::kInvalidArgument))
@@ -86,46 +82,22 @@ Future<bool> RoomRecovery::recover_if_lost(VersionedRecord room, RoomTimeEstimat
   co_return is_recovered;
 }
 
-bool RoomRecovery::may_be_live(const pb::RoomRecord& record) const {
-  return !record.open_takes().empty() ||
-         std::ranges::any_of(record.state().placement().mixers(), [this](const auto& endpoint) {
-           return !monitor_.find_mixer(endpoint.node_id());
-         });
-}
-
-Future<Result<pb::RecoverRoomRequest>> RoomRecovery::prepare_recovery(VersionedRecord room) {
+Future<Status> RoomRecovery::check_record_is_current(VersionedRecord room) {
   const RoomId room_id = room.record.state().room_id();
-  const cluster::Revision revision = room.revision;
   auto later_take_query = store_.has_take_after(room_id, room.record.state().sequence());
-  const auto restore = co_await environment_.key_value_store.get(cluster::kRestoreKey);
-  if (!restore) co_return restore.error();
-  const auto make_replacement_request = [&](const pb::RoomRecord& record) {
-    pb::RecoverRoomRequest request;
-    request.set_restored_revision(revision);
-    *request.mutable_replacement_record() = record;
-    skip_used_sequences(*request.mutable_replacement_record(),
-                        environment_.scheduler.get_wall_time());
-    return request;
-  };
-  if (restore->revision <= revision) {
-    // A take starts with a commit. So a record that precedes one is from a restore that no node has
-    // noticed, or has changed since `revision`, in which case the mixer refuses the request.
-    co_await wait_until_ready(environment_.scheduler, later_take_query, kLaterTakeQueryTimeout);
-    if (!later_take_query.is_ready()) co_return pb::RecoverRoomRequest();
-    const Result<bool> has_later_take = co_await later_take_query;
-    if (has_later_take && *has_later_take) co_return make_replacement_request(room.record);
-    co_return pb::RecoverRoomRequest();
+  const Status confirmation = co_await confirmation_.confirm_etcd();
+  if (!confirmation) co_return confirmation;
+  const Result<bool> has_later_take = co_await later_take_query;
+  if (!has_later_take) co_return has_later_take.error();
+  if (!*has_later_take) co_return Status();
+  // A take starts with a commit. So the record has changed since it was read, or is from a backup
+  // that is newer than all that the stores have seen of etcd.
+  const auto current = co_await read_room_record(environment_.key_value_store, room_id);
+  if (current && current->revision == room.revision) {
+    environment_.etcd_guard.require_recovery(fmt::format(
+        "etcd is a backup: the stores have a take that room {} lacks", format_room_id(room_id)));
   }
-  const auto indexed = co_await restored_rooms_.find_room(room_id, restore->revision);
-  if (indexed ? indexed->has_record() : may_be_live(room.record))
-    co_return make_replacement_request(indexed ? indexed->record() : room.record);
-  const std::string key = cluster::get_room_key(room_id);
-  cluster::Transaction deletion{.conditions = {{key, revision}}, .deletes = {key}};
-  cluster::add_room_deletion_events(revision, room.record, deletion);
-  const auto deletion_revision = co_await environment_.key_value_store.commit(deletion);
-  if (deletion_revision)
-    log_info("closed room {}, which only a backup of etcd had", format_room_id(room_id));
-  co_return Error{ErrorCode::kNotFound, "the room has closed"};
+  co_return Error{ErrorCode::kUnavailable, "the room's record is out of date"};
 }
 
 Detached RoomRecovery::sweep_rooms() {
@@ -177,11 +149,6 @@ Future<> RoomRecovery::sweep_room(RoomId room_id) {
     entry->lost_since.reset();
   } else if (!entry->lost_since) {
     entry->lost_since = probe_time;
-    if (revision < index_.get_restore_revision()) {
-      // A room that has closed is deleted without kSweepDelay.
-      const VersionedRecord room{entry->parse_record(), revision};
-      std::ignore = co_await prepare_recovery(room);
-    }
   } else if (probe_time - *entry->lost_since >= kSweepDelay) {
     const auto fallback =
         choose_sweep_fallback(entry->parse_record().state(), entry->last_event_tick,

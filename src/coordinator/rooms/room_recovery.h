@@ -3,7 +3,7 @@
 #include <set>
 
 #include "coordinator/rooms/clock_fallback.h"
-#include "coordinator/rooms/restored_rooms.h"
+#include "coordinator/rooms/etcd_confirmation.h"
 #include "coordinator/rooms/room_index.h"
 #include "coordinator/rooms/room_placer.h"
 #include "store/client/store_client.h"
@@ -17,7 +17,7 @@ class RoomRecovery {
  public:
   RoomRecovery(Environment environment, const cluster::NodeDirectory& directory,
                MixerMonitor& monitor, RoomIndex& index, RoomPlacer& placer,
-               store::StoreClient& store);
+               store::StoreClient& store, EtcdConfirmation& confirmation);
 
   /// Returns true if the room was lost and has a new primary. `room` must be fresh from etcd.
   /// The sweep passes `sweep_fallback`, and places an open take even if no mixer has its seats.
@@ -33,11 +33,9 @@ class RoomRecovery {
 
   Future<ProbeResult> probe_room(RoomId room_id, pb::Placement placement,
                                  bool skips_silent_mixers = false);
-  /// True if the room has an open take, or a mixer that cannot be asked.
-  [[nodiscard]] bool may_be_live(const pb::RoomRecord& record) const;
-  /// Resolves with the request that places a lost room again. If the room's record is from a backup
-  /// of etcd and the room is taken to have closed since, deletes the record and fails.
-  Future<Result<pb::RecoverRoomRequest>> prepare_recovery(VersionedRecord room);
+  /// Waits for the stores, because a record from a backup would reopen a closed room or repeat a
+  /// take's id.
+  Future<Status> check_record_is_current(VersionedRecord room);
   Detached sweep_rooms();
   std::vector<RoomId> select_rooms_to_probe();
   Future<> sweep_room(RoomId room_id);
@@ -48,7 +46,7 @@ class RoomRecovery {
   RoomIndex& index_;
   RoomPlacer& placer_;
   store::StoreClient& store_;
-  RestoredRooms restored_rooms_;
+  EtcdConfirmation& confirmation_;
   std::set<RoomId> recovering_rooms_;
   ClockWaits clock_waits_;
   size_t running_sweep_count_ = 0;

@@ -47,22 +47,8 @@ Future<Status> NodeRoster::retire_node(std::string node_id) {
 void NodeRoster::apply_events(const std::vector<cluster::WatchEvent>& events) {
   for (const cluster::WatchEvent& event : events) {
     const std::string node_id = event.entry.key.substr(cluster::kRosterPrefix.size());
-    if (event.is_deleted && mirror_.is_replacement()) {
-      restore_record(node_id);
-    } else if (event.is_deleted || !records_[node_id].ParseFromString(event.entry.value)) {
+    if (event.is_deleted || !records_[node_id].ParseFromString(event.entry.value))
       records_.erase(node_id);
-    }
-  }
-}
-
-Detached NodeRoster::restore_record(std::string node_id) {
-  const std::string key = cluster::kRosterPrefix + node_id;
-  while (records_.contains(node_id)) {
-    const cluster::Transaction restoration{.conditions = {{key, 0}},
-                                           .puts = {{key, records_[node_id].SerializeAsString()}}};
-    const auto revision = co_await environment_.key_value_store.commit(restoration);
-    if (revision || revision.has_error(ErrorCode::kConflict)) co_return;
-    co_await environment_.scheduler.sleep_for(1s);
   }
 }
 

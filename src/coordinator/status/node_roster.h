@@ -7,8 +7,8 @@
 
 namespace cuckoo::coordinator {
 
-/// Knows every node that has registered and is not retired. On an indexer it also pings the stores
-/// and coordinators; MixerMonitor polls the mixers.
+/// Knows every node that has registered in this incarnation and is not retired. On an indexer it
+/// also pings the stores and coordinators; MixerMonitor polls the mixers.
 class NodeRoster {
  public:
   NodeRoster(Environment environment, const cluster::NodeDirectory& directory,
@@ -28,8 +28,6 @@ class NodeRoster {
 
  private:
   void apply_events(const std::vector<cluster::WatchEvent>& events);
-  /// Writes a record back to an etcd that has lost it.
-  Detached restore_record(std::string node_id);
   Detached ping_nodes();
 
   Environment environment_;

@@ -1,5 +1,3 @@
-#include <gtest/gtest-spi.h>
-
 #include "coordinator/test_cluster.h"
 #include "coordinator/test_store.h"
 
@@ -149,53 +147,53 @@ TEST_F(StatusTest, RefusalReasonNamesAnOverloadedCoordinator) {
   EXPECT_EQ(get_status().refusal_reason(), "");
 }
 
-TEST_F(StatusTest, FirstStatusAfterARestartHasTheTakeoverCount) {
-  mixers["mixer-0"]->takeover_count = 7;
-  world.run_for(2s);
-  restart_coordinator(origins[0]);
-  EXPECT_EQ(get_status().takeover_count(), 7);
-  simulation.etcd.kill_all_members();
-  restart_coordinator(origins[0]);
-  const api::ClusterStatus status = get_status();
-  EXPECT_TRUE(status.is_stale());
-  EXPECT_EQ(status.takeover_count(), 7);
-}
-
-TEST_F(StatusTest, KnownIssueTakeoverCountFallsAfterARestartWithoutEtcd) {
+TEST_F(StatusTest, CountsAreAbsentWhileTheyAreNotKnown) {
   mixers["mixer-0"]->takeover_count = 7;
   world.run_for(2s);
   ASSERT_EQ(get_status().takeover_count(), 7);
   simulation.etcd.kill_all_members();
+  world.run_for(2s);
+  EXPECT_FALSE(get_status().has_takeover_count());
   restart_coordinators();
   const api::ClusterStatus status = get_status();
   EXPECT_TRUE(status.is_stale());
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(status.takeover_count(), 7) << "WRONG-77", "WRONG-77");
-}
-
-// Expected failure (WRONG-38): no process or disk has the count any more.
-TEST_F(StatusTest, KnownIssueTakeoverCountIsLostWithEtcdAndAllCoordinators) {
-  mixers["mixer-0"]->takeover_count = 7;
-  world.run_for(2s);
-  ASSERT_EQ(get_status().takeover_count(), 7);
-  mixers.erase("mixer-0");
-  simulation.etcd.lose_all_data();
-  restart_coordinators();
-  world.run_for(10s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(get_status().takeover_count(), 7) << "WRONG-38", "WRONG-38");
-}
-
-TEST_F(StatusTest, DeadNodesAndTakeoverCountOutliveEtcd) {
-  mixers["mixer-0"]->takeover_count = 7;
-  world.run_for(2s);
-  mixers.erase("mixer-0");
-  simulation.etcd.lose_all_data();
-  world.run_for(10s);
-  restart_coordinators();
-  EXPECT_EQ(get_state("mixer-0"), "down");
-  EXPECT_EQ(get_status().takeover_count(), 7);
-  EXPECT_EQ(call_api("DELETE", "/v1/nodes/mixer-0").status, 200);
+  EXPECT_FALSE(status.has_takeover_count() || status.has_room_count() || status.has_incarnation());
+  simulation.etcd.restart_all_members();
   world.run_for(5s);
+  EXPECT_EQ(get_status().takeover_count(), 7);
+}
+
+TEST_F(StatusTest, CountAndDeadNodesBelongToOneIncarnation) {
+  mixers["mixer-0"]->takeover_count = 7;
+  world.run_for(2s);
+  EXPECT_EQ(get_status().incarnation(), 1);
+  mixers.erase("mixer-0");
+  simulation.etcd.lose_all_data();
+  restart_coordinator(origins[1]);
+  world.run_for(10s);
+  EXPECT_FALSE(get_status().has_takeover_count());
+  EXPECT_THAT(get_status().required_action(), testing::HasSubstr("`cuckoo cluster recover`"));
+  simulation.start_new_incarnation();
+  world.run_for(10s);
+  const api::ClusterStatus status = get_status();
+  EXPECT_EQ(status.incarnation(), 2);
+  EXPECT_TRUE(status.has_takeover_count() && status.takeover_count() == 0);
+  EXPECT_FALSE(status.has_required_action());
   EXPECT_EQ(get_state("mixer-0"), "absent");
+}
+
+TEST_F(StatusTest, RequestsToAClusterWithoutARecordNameBothCommands) {
+  mixers.clear();
+  coordinators.clear();
+  simulation.etcd.lose_all_data();
+  restart_coordinators();
+  world.run_for(5s);
+  for (const char* method : {"GET", "POST"}) {
+    const http::Response response = call_api(method, "/v1/rooms");
+    EXPECT_EQ(response.status, 503);
+    EXPECT_THAT(response.body, testing::HasSubstr("`cuckoo cluster init`"));
+    EXPECT_THAT(response.body, testing::HasSubstr("`cuckoo cluster recover`"));
+  }
 }
 
 TEST_F(StatusTest, NamesEtcdWhileItsWritesFailOrAreTooSlow) {
@@ -214,9 +212,9 @@ TEST_F(StatusTest, IsStaleWhileTheStoresStatesCannotBeRead) {
   coordinators.erase(origins[0]);
   TestNode host(simulation, origins[0], pb::NODE_ROLE_COORDINATOR);
   FaultInjectingStore store(host.node.key_value_store);
-  const auto coordinator =
-      create_coordinator({host.node.process, host.node.random, host.node.transport, store},
-                         host.directory, {.api_keys = {kTestApiKey}});
+  const auto coordinator = create_coordinator(
+      {host.node.process, host.node.random, host.node.transport, store, host.node.key_value_store},
+      host.directory, {.api_keys = {kTestApiKey}});
   for (const bool fails_ranges : {false, true}) {
     store.fails_ranges = fails_ranges;
     world.run_for(5s);

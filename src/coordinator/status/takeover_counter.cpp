@@ -7,56 +7,29 @@
 namespace cuckoo::coordinator {
 namespace {
 constexpr Duration kTakeoverRecordInterval = 500ms;
-/// From the start of the process. Covers a notice that is lost with its predecessor's connection.
-constexpr Duration kFirstCountTimeout = 2 * kTakeoverRecordInterval + 200ms;
-constexpr Duration kFirstCountPollInterval = 10ms;
 /// An ended run is kept for long, because another indexer may still hold its last load.
 constexpr int kMaxEndedRunCount = 1000;
 }  // namespace
 
 TakeoverCounter::TakeoverCounter(Environment environment, const MixerMonitor& monitor,
-                                 const RoomIndex& index, const NodeRoster& roster)
+                                 const RoomIndex& index)
     : environment_(environment),
       monitor_(monitor),
       index_(index),
-      roster_(roster),
       mirror_(environment, cluster::kTakeoverTotalsKey, [this](const auto& events) {
         if (events.empty()) return;
-        pb::TakeoverTotals stored;
-        stored.ParseFromString(events.back().entry.value);
-        stored_count_ = stored.takeover_count();
-        if (stored_count_ >= totals_.takeover_count()) totals_ = std::move(stored);
+        totals_.ParseFromString(events.back().entry.value);
         revision_ = events.back().is_deleted ? 0 : events.back().entry.revision;
       }) {
-  environment.transport.set_handler<pb::TakeoverCountNotice>(
-      [this](const pb::TakeoverCountNotice& notice) {
-        peer_count_ = std::max(peer_count_, notice.takeover_count());
-        return make_ready_future(Result(pb::Empty()));
-      });
   record_takeovers();
-}
-
-Future<> TakeoverCounter::wait_for_count() const {
-  while (!mirror_.is_loaded() && peer_count_ == 0 &&
-         environment_.scheduler.now() < start_time_ + kFirstCountTimeout)
-    co_await environment_.scheduler.sleep_for(kFirstCountPollInterval);
-  co_return Unit();
-}
-
-void TakeoverCounter::send_count() const {
-  pb::TakeoverCountNotice notice;
-  notice.set_takeover_count(get_count());
-  for (const std::string& address : roster_.list_other_coordinators())
-    environment_.transport.call<pb::Empty>(address, notice, kTakeoverRecordInterval);
 }
 
 Detached TakeoverCounter::record_takeovers() {
   for (;;) {
     co_await environment_.scheduler.sleep_for(kTakeoverRecordInterval);
     if (!index_.is_loaded() || !mirror_.is_loaded()) continue;
-    if (get_count() != 0) send_count();
     const pb::TakeoverTotals totals = compute_totals();
-    if (totals.takeover_count() == stored_count_) continue;
+    if (totals.takeover_count() == get_count()) continue;
     const cluster::Transaction update{
         .conditions = {{cluster::kTakeoverTotalsKey, revision_}},
         .puts = {{cluster::kTakeoverTotalsKey, totals.SerializeAsString()}}};

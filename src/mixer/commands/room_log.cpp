@@ -285,9 +285,8 @@ Future<Result<pb::RoomRecord>> RoomLog::load_draft() {
   pb::RoomRecord stored;
   if (!stored.ParseFromString(entry->value))
     co_return Error{ErrorCode::kDataLoss, "the room's record in etcd is malformed"};
-  // Only an etcd that was restored from a backup has a record older than a committed one.
   if (is_established_ && entry->revision != 0 && stored.state().sequence() < committed_sequence)
-    stored = record_;
+    co_return Error{ErrorCode::kUnavailable, "the room's record in etcd is from a backup"};
   const bool is_own = stored.state().placement().epoch() == owner_->get_primary_epoch();
   const bool is_dropped = !is_own && was_dropped(stored);
   if (entry->revision == 0 && is_established_) {

@@ -1,5 +1,7 @@
 #include "platform/etcd/commit_batcher.h"
 
+#include "cluster/keys.h"
+
 namespace cuckoo::etcd {
 namespace {
 
@@ -34,7 +36,10 @@ wire::TxnRequest encode_transaction(const cluster::Transaction& transaction) {
 
 std::set<std::string> collect_keys(const cluster::Transaction& transaction) {
   std::set<std::string> keys(transaction.deletes.begin(), transaction.deletes.end());
-  for (const auto& condition : transaction.conditions) keys.insert(condition.key);
+  for (const auto& condition : transaction.conditions) {
+    // Every transaction names it. One that commits beside its deletion is ordered before that.
+    if (!condition.key.starts_with(cluster::kIncarnationPrefix)) keys.insert(condition.key);
+  }
   for (const auto& put : transaction.puts) keys.insert(put.key);
   return keys;
 }

@@ -33,7 +33,7 @@ class WatchQueueMonitor {
     }
     if (!probe_ && !probed_revision_ && response_count_ >= probed_count_ + kResponsesPerProbe) {
       probed_count_ = response_count_;
-      probe_ = store_.get_range({.prefix = kHistoryIdKey, .limit = 1});
+      probe_ = store_.get_range({.prefix = kClusterKey, .limit = 1});
     }
     return is_trusted;
   }
@@ -106,8 +106,10 @@ Future<Result<KeyValue>> EtcdStore::read_key(std::string key, Duration timeout) 
   request.set_key(key);
   auto response = co_await read_range(request, timeout);
   if (!response) co_return response.error();
-  if (response->entries().empty()) co_return KeyValue{key};
-  co_return release_entry(*response->mutable_entries(0));
+  KeyValue entry{key};
+  if (!response->entries().empty()) entry = release_entry(*response->mutable_entries(0));
+  entry.read_revision = response->header().revision();
+  co_return std::move(entry);
 }
 
 Future<Result<RangePage>> EtcdStore::get_range(RangeRequest request) {

@@ -91,6 +91,15 @@ Future<Result<Learner>> replace_with_learner(Scheduler& scheduler, Client& clien
   }
 }
 
+Future<Result<std::vector<std::string>>> list_peer_urls(Client& client) {
+  const auto list = co_await list_members(client);
+  if (!list) co_return list.error();
+  std::vector<std::string> urls;
+  for (const wire::Member& member : list->members())
+    urls.insert(urls.end(), member.peer_urls().begin(), member.peer_urls().end());
+  co_return urls;
+}
+
 Future<Status> promote_learner(Client& client, Learner learner) {
   const auto list = co_await list_members(client);
   if (!list) co_return list.error();

@@ -18,6 +18,8 @@ struct Learner {
 Future<Result<Learner>> replace_with_learner(Scheduler& scheduler, Client& client, std::string name,
                                              std::string peer_url, Time deadline);
 
+Future<Result<std::vector<std::string>>> list_peer_urls(Client& client);
+
 /// Makes one attempt to turn the learner into a voter. etcd refuses until it has caught up.
 Future<Status> promote_learner(Client& client, Learner learner);
 

@@ -91,6 +91,14 @@ MapPointer parse_placement_map(const std::string& bytes) {
   return map;
 }
 
+bool is_same_cluster(const pb::PlacementMap& left, const pb::PlacementMap& right) {
+  if (left.cluster_id() != 0 && right.cluster_id() != 0)
+    return left.cluster_id() == right.cluster_id();
+  const auto get_key = &pb::PlacedStore::first_incarnation;
+  return std::ranges::find_first_of(left.stores(), right.stores(), {}, get_key, get_key) !=
+         left.stores().end();
+}
+
 void advance_version(pb::PlacementMap& map, WallTime now) {
   map.set_version(std::max<uint64_t>(map.version() + 1, std::max<int64_t>(to_unix_ms(now), 0)));
 }

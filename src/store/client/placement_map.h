@@ -14,8 +14,9 @@
 
 namespace cuckoo::store {
 
-/// pb::PlacementMap.
-inline const std::string kPlacementKey = cluster::kKeyPrefix + "store_placement";
+using cluster::kPlacementKey;
+/// pb::RecoveryOffer by node id, during a recovery.
+inline const std::string kRecoveryOfferPrefix = cluster::kKeyPrefix + "recovery_offers/";
 /// pb::StoreReport by node id.
 inline const std::string kStoreReportPrefix = cluster::kKeyPrefix + "store_reports/";
 /// pb::StoreSilence by node id.
@@ -89,6 +90,15 @@ const pb::PlacedStore* find_lost_partner(const pb::PlacementMap& map, StoreIndex
 
 /// Returns null unless `bytes` is a map on which the other functions here are safe.
 MapPointer parse_placement_map(const std::string& bytes);
+
+/// True if the maps have one cluster id or, if either is from before those, a store in common.
+bool is_same_cluster(const pb::PlacementMap& left, const pb::PlacementMap& right);
+
+/// Orders two maps of one cluster.
+inline bool is_newer(const pb::PlacementMap& map, const pb::PlacementMap& other) {
+  return std::pair(map.incarnation(), map.version()) >
+         std::pair(other.incarnation(), other.version());
+}
 
 /// Gives `map` its next version. Versions follow the wall clock, so that maps written before and
 /// after a loss of etcd do not share one.

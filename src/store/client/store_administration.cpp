@@ -73,7 +73,7 @@ Future<Status> drain_store(Environment environment, std::string node_id, bool is
     const Status status =
         mark_draining(map, node_id, is_down, snapshot->reports[node_id].disk_id());
     if (!status) co_return status;
-    if (!map.is_unconfirmed()) advance_version(map, environment.scheduler.get_wall_time());
+    advance_version(map, environment.scheduler.get_wall_time());
     const cluster::Transaction update = make_map_update(map, snapshot->map_revision);
     const auto revision = co_await environment.key_value_store.commit(update);
     if (revision) co_return Status();

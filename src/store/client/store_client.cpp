@@ -5,6 +5,7 @@
 
 #include "store/client/blob_format.h"
 #include "store/client/concurrency.h"
+#include "store/client/etcd_confirmation.h"
 #include "store/client/store_administration.h"
 #include "store/client/take_addition.h"
 #include "store/client/take_state.h"
@@ -76,16 +77,30 @@ class QuorumStoreClient final : public StoreClient {
     co_return std::move(page->take_ids);
   }
 
+  Future<Status> confirm_etcd() override { return store::confirm_etcd(catalog_.get_environment()); }
+
   Future<Result<bool>> has_take_after(RoomId room_id, uint32_t sequence) override {
+    if (!catalog_.get_map()) {
+      const auto entry = co_await catalog_.get_environment().key_value_store.get(kPlacementKey);
+      if (entry && entry->revision == 0) co_return false;
+    }
     pb::ListTakesRequest request;
     request.set_room_id(room_id);
     request.set_lists_open_takes(true);
     request.set_lists_all_states(true);
     append_take_id(*request.mutable_start_after(), {room_id, sequence});
-    request.set_limit(1);
+    request.set_limit(kMaxTakesPerPage);
     const Result<TakeIdPage> page = co_await catalog_.list_take_ids(request);
     if (!page) co_return page.error();
-    co_return !page->take_ids.empty();
+    for (const TakeId take_id : page->take_ids) {
+      const Result<QuorumState> current = co_await catalog_.read_state(take_id);
+      if (!current) co_return current.error();
+      const pb::TakeState& state = current->state;
+      // A capture fence precedes its commit, so it can name a take that never began.
+      if (!state.users().empty() || !state.erased_member_ids().empty() || state.is_deleted())
+        co_return true;
+    }
+    co_return false;
   }
 
   Future<Result<TakePage>> list_user_takes(std::string user_id, std::string page_token,

@@ -72,7 +72,9 @@ class StoreClient {
                                                    size_t limit) = 0;
   /// The first kMaxTakesPerPage that are is_take_open(). Can include some that no longer are.
   virtual Future<Result<std::vector<TakeId>>> list_open_takes(RoomId room_id) = 0;
-  /// True if the room has an open, sealed or deleted take whose number is above `sequence`.
+  /// Succeeds once most stores have confirmed that etcd has all that they have seen of it.
+  virtual Future<Status> confirm_etcd() = 0;
+  /// True if the room has had a singer in a take whose number is above `sequence`.
   virtual Future<Result<bool>> has_take_after(RoomId room_id, uint32_t sequence) = 0;
   /// Newest first.
   virtual Future<Result<TakePage>> list_user_takes(std::string user_id, std::string page_token,

@@ -17,7 +17,8 @@ class StoreTransport final : public Transport {
 
   /// The constructor's environment with this transport.
   Environment get_environment() {
-    return {environment_.scheduler, environment_.random, *this, environment_.key_value_store};
+    return {environment_.scheduler, environment_.random, *this, environment_.key_value_store,
+            environment_.etcd_guard};
   }
 
   Reply call_method(const std::string& address, const std::string& method, std::string request,

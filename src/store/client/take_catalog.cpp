@@ -15,13 +15,6 @@ namespace {
 constexpr int kQuorumAttemptCount = 4;
 constexpr Duration kQuorumRetryDelay = 100ms;
 
-/// Stores that have all just restarted can have written an unconfirmed map back from old backups.
-/// Until they are verified, other nodes have time to replace it.
-bool can_answer_read(const pb::PlacementMap& map, const pb::PlacementGroup& group,
-                     std::span<const Vote> votes) {
-  return has_read_quorum(group, votes) && (!map.is_unconfirmed() || has_verified_vote(votes));
-}
-
 QuorumState merge_answers(const pb::PlacementMap& map, TakeId take_id,
                           const Answers<pb::TakeStateResponse>& answers) {
   std::vector<StoreIndex> holders = get_holders(get_group(map, take_id.room_id));
@@ -46,7 +39,7 @@ Future<Result<QuorumState>> query_state(QuorumCaller caller, TakeId take_id) {
   auto request = make_take_message<pb::TakeStateRequest>(take_id);
   request.set_group_epoch(group.epoch());
   const auto is_sufficient = [take_id](const pb::PlacementMap& map, const auto& answers) {
-    return can_answer_read(map, get_group(map, take_id.room_id), get_votes(map, answers));
+    return has_read_quorum(get_group(map, take_id.room_id), get_votes(map, answers));
   };
   auto round =
       caller.call_stores<pb::TakeStateResponse>(get_holders(group), request, is_sufficient);
@@ -89,7 +82,7 @@ bool can_answer_listing(const pb::PlacementMap& map, const GroupSet& groups,
                                   ? pb::TRUST_EMPTY
                                   : get_group_trust(response, group_index)});
     }
-    return can_answer_read(map, map.groups(group_index), votes);
+    return has_read_quorum(map.groups(group_index), votes);
   });
 }
 

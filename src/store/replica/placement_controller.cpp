@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "base/log.h"
-#include "store/client/map_lineage.h"
 #include "store/client/store_transport.h"
 #include "store/replica/placement_planner.h"
 
@@ -18,11 +17,8 @@ constexpr Duration kMaxObservationGap = 4s;
 /// is registered, because a store that receives nothing can still renew its lease. A dead store's
 /// lease expires sooner.
 constexpr Duration kLeaderTimeout = 7s;
-/// Running nodes reconnect to a new etcd and restore their map within this time.
+/// The first map waits this long for stores that start together.
 constexpr Duration kFirstMapDelay = 1500ms;
-/// Likewise if etcd has only just begun to answer, so that their watches may have yet to time out.
-constexpr Duration kFirstMapDelayAfterOutage = 6s;
-constexpr Duration kMinOutageDuration = 500ms;
 /// The directory lists a node for this long after its last lease renewal.
 constexpr Duration kMinUnregisteredSilence = 4500ms;
 
@@ -70,37 +66,6 @@ GroupSet finish_moves(pb::PlacementMap& map, const PlacementSnapshot& snapshot,
   return busy_groups;
 }
 
-/// True if a quorum of each replica set reports the snapshot's map. A later map can have moved no
-/// data then. `map` is the snapshot's with the stores' current presence. Stores that have all just
-/// restarted can all be old backups, so they suffice only once the map `has_outlasted_restores` by
-/// the other nodes.
-bool can_confirm(const pb::PlacementMap& map, const PlacementSnapshot& snapshot,
-                 bool has_outlasted_restores) {
-  std::vector<Vote> votes;
-  for (const auto& [node_id, report] : snapshot.reports) {
-    if (report.map_version() != snapshot.map->version()) continue;
-    votes.push_back({find_store(map, node_id).value(), report.trust()});
-  }
-  if (!has_outlasted_restores && !has_verified_vote(votes)) return false;
-  return std::ranges::all_of(
-      map.groups(), [&](const pb::PlacementGroup& group) { return has_read_quorum(group, votes); });
-}
-
-/// True if a running node knows that a map has existed. Mixers and coordinators do not count if
-/// every running store accepts a loss of data.
-bool is_cluster_initialized(const PlacementSnapshot& snapshot,
-                            const cluster::NodeDirectory& directory) {
-  bool is_loss_accepted = true;
-  for (const auto& [node_id, report] : snapshot.reports) {
-    if (directory.find_node(node_id) == nullptr) continue;
-    if (report.is_cluster_initialized()) return true;
-    is_loss_accepted &= report.accepts_data_loss();
-  }
-  return !is_loss_accepted && std::ranges::any_of(directory.get_nodes(), [](const auto& entry) {
-    return entry.second.is_cluster_initialized();
-  });
-}
-
 void log_presence_changes(const pb::PlacementMap& previous_map, const pb::PlacementMap& map) {
   for (int index = 0; index < previous_map.stores_size(); ++index) {
     const pb::PlacedStore& store = map.stores(index);
@@ -143,38 +108,24 @@ bool PlacementController::update_leadership() {
 
 Detached PlacementController::control_placement() {
   std::optional<Time> creation_time;
-  bool has_logged_refusal = false;
   for (bool has_map = false;;) {
     co_await environment_.scheduler.sleep_for(has_map ? kControlInterval : kBootstrapInterval);
     if (!update_leadership()) continue;
-    const Time read_time = environment_.scheduler.now();
+    const MapPointer own_map = replica_.get_placement().get_map();
     const auto snapshot = co_await read_placement_snapshot(environment_.key_value_store);
-    const Time now = environment_.scheduler.now();
-    if (!snapshot || snapshot->map) {
-      creation_time = now + kFirstMapDelayAfterOutage;
-    } else if (!creation_time) {
-      creation_time =
-          now + (now - read_time > kMinOutageDuration ? kFirstMapDelayAfterOutage : kFirstMapDelay);
-    }
     if (!snapshot) continue;
     const bool has_new_store = observe_reports(*snapshot);
     has_map = snapshot->map != nullptr;
-    const MapPointer& own_map = replica_.get_placement().get_map();
-    if (has_map && own_map && supersedes(*own_map, *snapshot->map)) continue;
-    // A node that knows a map writes it back itself. Otherwise the first map waits a moment for
-    // stores that start together.
-    const bool can_create_map = now >= *creation_time && !has_new_store &&
-                                std::ranges::all_of(snapshot->reports, [](const auto& entry) {
-                                  return entry.second.map_version() == 0;
-                                });
-    if (has_map || (can_create_map && !is_cluster_initialized(*snapshot, directory_))) {
-      co_await update_map(*snapshot);
-    } else if (can_create_map && !std::exchange(has_logged_refusal, true)) {
-      log_error(
-          "a node has run in this cluster before or is_cluster_initialized is set, but neither "
-          "etcd nor a running node has the placement map. Start a store with its data_dir intact "
-          "(docs/runbooks/etcd-lost.md)");
+    if (own_map && own_map->cluster_id() == environment_.etcd_guard.get_cluster_id() &&
+        (!has_map || is_newer(*own_map, *snapshot->map))) {
+      environment_.etcd_guard.require_recovery(
+          fmt::format("etcd lacks placement map {}", own_map->version()));
+      continue;
     }
+    // Only `cuckoo cluster init` leaves a usable etcd without a map.
+    const Time now = environment_.scheduler.now();
+    if (!creation_time) creation_time = now + kFirstMapDelay;
+    if (has_map || (now >= *creation_time && !has_new_store)) co_await update_map(*snapshot);
   }
 }
 
@@ -331,22 +282,6 @@ void PlacementController::update_stores(pb::PlacementMap& map) {
   }
 }
 
-Future<> PlacementController::update_unconfirmed_map(PlacementSnapshot snapshot,
-                                                     pb::PlacementMap observed_map) {
-  pb::PlacementMap map = *snapshot.map;
-  for (int index = 0; index < map.stores_size(); ++index) {
-    pb::PlacedStore& store = *map.mutable_stores(index);
-    const pb::PlacedStore& observed = observed_map.stores(index);
-    store.set_presence(observed.presence());
-    if (observed.joining_version() == 0) store.set_address(observed.address());
-  }
-  const cluster::Transaction update = make_map_update(map, snapshot.map_revision);
-  if (update.puts.front().value == snapshot.map->SerializeAsString()) co_return {};
-  log_presence_changes(*snapshot.map, map);
-  std::ignore = co_await environment_.key_value_store.commit(update);
-  co_return {};
-}
-
 Future<> PlacementController::update_map(PlacementSnapshot snapshot) {
   pb::PlacementMap map = snapshot.map ? *snapshot.map : pb::PlacementMap();
   advance_version(map, environment_.scheduler.get_wall_time());
@@ -359,15 +294,6 @@ Future<> PlacementController::update_map(PlacementSnapshot snapshot) {
     synchronize_silence(store.node_id(),
                         report == snapshot.reports.end() ? pb::StoreReport() : report->second);
   }
-  if (!map.is_unconfirmed()) {
-    unconfirmed_time_.reset();
-  } else if (!unconfirmed_time_) {
-    unconfirmed_time_ = environment_.scheduler.now();
-  }
-  if (map.is_unconfirmed() &&
-      !can_confirm(map, snapshot,
-                   environment_.scheduler.now() >= *unconfirmed_time_ + kFirstMapDelayAfterOutage))
-    co_return co_await update_unconfirmed_map(snapshot, map);
   if (snapshot.map) {
     log_presence_changes(*snapshot.map, map);
     std::vector<StoreCondition> conditions;
@@ -377,13 +303,7 @@ Future<> PlacementController::update_map(PlacementSnapshot snapshot) {
     if (std::cmp_less(std::ranges::count_if(map.stores(), is_present), kReplicaCount)) co_return {};
     assign_groups(map);
   }
-  if (map.cluster_id() == 0) map.set_cluster_id(options_.cluster_id);
-  if (map.is_unconfirmed() || map.branches().empty()) {
-    map.clear_is_unconfirmed();
-    pb::MapBranch& branch = *map.add_branches();
-    branch.set_id(environment_.random());
-    branch.set_parent_version(snapshot.map ? snapshot.map->version() : 0);
-  }
+  map.set_cluster_id(environment_.etcd_guard.get_cluster_id());
   const std::vector<std::string> removed_ids = remove_retired_stores(map);
   cluster::Transaction update = make_map_update(map, snapshot.map_revision);
   if (update.puts.front().value == unchanged_bytes) co_return {};

@@ -47,9 +47,6 @@ class PlacementController {
                                                        const PlacementSnapshot& snapshot) const;
   void apply_reports(pb::PlacementMap& map, const PlacementSnapshot& snapshot);
   void update_stores(pb::PlacementMap& map);
-  /// Changes only the stores' presence and addresses, and keeps the version, so that a later map
-  /// can still replace the snapshot's.
-  Future<> update_unconfirmed_map(PlacementSnapshot snapshot, pb::PlacementMap observed_map);
   Future<> update_map(PlacementSnapshot snapshot);
 
   Environment environment_;
@@ -59,8 +56,6 @@ class PlacementController {
   StoreOptions options_;
   std::map<std::string, Observation> observations_;
   Time last_follower_time_ = environment_.scheduler.now();
-  /// When this store first saw that the map is unconfirmed.
-  std::optional<Time> unconfirmed_time_;
   Time last_observation_time_ = Time::min();
 };
 

@@ -36,7 +36,7 @@ Replica::Replica(Environment environment, std::string node_id, ChunkStore& chunk
       incarnation_(environment.random()),
       incarnation_start_(environment.scheduler.now()),
       last_fast_write_time_(incarnation_start_),
-      placement_(environment, [this] { apply_map(); }, true) {
+      placement_(environment, [this] { apply_map(); }) {
   maintain_metadata();
 }
 
@@ -283,6 +283,26 @@ void Replica::apply_map() {
   persist_metadata();
 }
 
+uint64_t Replica::promise_incarnation(uint64_t cluster_incarnation, uint64_t recovery_id) {
+  if (!is_metadata_current_) return 0;
+  // An earlier recovery may have begun the incarnation that it was promised.
+  if (recovery_id != identity_->recovery_id())
+    cluster_incarnation = std::max(cluster_incarnation, identity_->min_incarnation() + 1);
+  if (cluster_incarnation > identity_->min_incarnation()) {
+    identity_->set_min_incarnation(cluster_incarnation);
+    identity_->set_recovery_id(recovery_id);
+    persist_metadata();
+  }
+  return identity_->min_incarnation();
+}
+
+void Replica::load_etcd_witness(pb::EtcdWitness witness) {
+  const MapPointer& map = placement_.get_map();
+  // The disk is from a release without witnesses, or has not recorded its first one.
+  if (witness.cluster_id() == 0 && map) witness.set_cluster_id(map->cluster_id());
+  environment.etcd_guard.load_witness(std::move(witness));
+}
+
 Detached Replica::maintain_metadata() {
   while (true) {
     if (!is_metadata_current_) last_heartbeat_status_ = co_await load_metadata();
@@ -319,8 +339,8 @@ Future<Status> Replica::load_metadata() {
   pb::DiskIdentity identity;
   const bool has_identity = identity_bytes && identity.ParseFromString(*identity_bytes);
   if (map_bytes && !identity_) {
-    placement_.set_secret_cluster_id(identity.secret_cluster_id(), options.secret_cluster_ids);
     placement_.load_map(*map_bytes, accepts_data_loss_);
+    if (!accepts_data_loss_) load_etcd_witness(identity.etcd_witness());
   }
   is_metadata_current_ = true;
   if (!has_identity) {
@@ -356,10 +376,8 @@ Future<> Replica::persist_metadata() {
   has_seen_current_map_ |= placement_.has_read_etcd();
   identity_->set_generation(identity_->generation() + 1);
   *identity_->mutable_process_numbers() = processes_.get_numbers();
-  if (placement_.is_cluster_confirmed()) {
-    identity_->set_secret_cluster_id(options.cluster_id);
-    placement_.set_secret_cluster_id(options.cluster_id, options.secret_cluster_ids);
-  }
+  if (placement_.has_read_etcd() && !placement_.is_foreign())
+    *identity_->mutable_etcd_witness() = environment.etcd_guard.get_witness();
   const pb::DiskIdentity identity = *identity_;
   const MapPointer map =
       placement_.get_version() == synced_map_version_ ? nullptr : placement_.get_map();

@@ -134,12 +134,16 @@ class Replica {
   /// Ends a request of several disk jobs: fails if the disk was reset or the group moved meanwhile.
   Status check_unchanged(uint64_t incarnation, RoomId room_id, uint64_t group_epoch);
   [[nodiscard]] Time get_incarnation_start() const { return incarnation_start_; }
+  /// Raises and returns DiskIdentity.min_incarnation, which may not be synced yet, or 0 if it is
+  /// unknown.
+  uint64_t promise_incarnation(uint64_t cluster_incarnation, uint64_t recovery_id);
   /// Has generation 0 until the identity is synced.
   [[nodiscard]] const pb::DiskIdentity& get_synced_identity() const { return synced_identity_; }
 
  private:
   Detached maintain_metadata();
   Future<Status> load_metadata();
+  void load_etcd_witness(pb::EtcdWitness witness);
   Future<> persist_metadata();
   /// Computes the range digests of a disk that lacks them.
   Future<Status> migrate_disk();

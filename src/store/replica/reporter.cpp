@@ -38,9 +38,6 @@ Reporter::Reporter(Replica& replica, const Repairer& repairer, const Synchronize
   report_.mutable_store()->set_address(make_store_address(self.id(), self.rpc_address()));
   report_.mutable_store()->set_rack(self.rack());
   report_.set_node_incarnation(self.incarnation());
-  report_.set_is_cluster_initialized(replica.options.is_cluster_initialized &&
-                                     !replica.options.accepts_data_loss);
-  report_.set_accepts_data_loss(replica.options.accepts_data_loss);
   report_periodically();
 }
 
@@ -72,6 +69,7 @@ Detached Reporter::report_periodically() {
                                       .puts = {{key, report_.SerializeAsString()}}};
     const auto result = co_await key_value_store.commit(update);
     revision = result ? std::optional(*result) : std::nullopt;
+    if (result) replica_.environment.etcd_guard.record_own_write(key, *result);
   }
 }
 

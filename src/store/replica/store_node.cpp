@@ -1,6 +1,7 @@
 #include "store/replica/store_node.h"
 
 #include "store/client/store_transport.h"
+#include "store/replica/etcd_witness.h"
 #include "store/replica/fence_service.h"
 #include "store/replica/placement_controller.h"
 #include "store/replica/read_service.h"
@@ -21,6 +22,7 @@ class ReplicatedStoreNode final : public StoreNode {
         synchronizer_(replica_, repairer_),
         reporter_(replica_, repairer_, synchronizer_, directory.get_self()),
         placement_controller_(environment, directory, replica_, synchronizer_, options) {
+    serve_as_etcd_witness(replica_);
     hand_off_takes(replica_, reporter_.get_last_report().store().address());
     seal_orphaned_takes(replica_, blob_service_, sealer_);
     revise_takes(replica_, sealer_);

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <memory>
-#include <set>
 
 #include "base/metrics.h"
 #include "cluster/node_directory.h"
@@ -26,13 +25,6 @@ struct StoreOptions {
   uint64_t reserved_bytes = uint64_t{256} << 20;
   /// The operator declares that whatever the disk lacks at this start is gone for good.
   bool accepts_data_loss = false;
-  /// The cluster has had a placement map. If neither etcd nor a running node has it, the stores
-  /// wait for one that does, unless `accepts_data_loss`.
-  bool is_cluster_initialized = false;
-  /// Not 0. Given to a placement map that has no cluster id, which keeps it from then on.
-  uint64_t cluster_id = 1;
-  /// The ids of all accepted secrets. A disk that last ran with one of them joins a map with any.
-  std::set<uint64_t> secret_cluster_ids;
 
   [[nodiscard]] uint64_t get_low_space_bytes() const { return 4 * reserved_bytes; }
 };

@@ -45,6 +45,8 @@ class Cluster:
 
     def start(self, etcd_count=1, store_count=3, mixer_count=3, coordinator_count=1):
         self.start_etcd(etcd_count)
+        self.sandbox.check_command(
+            "cuckoo", "cluster", "init", "--etcd-endpoints", ",".join(self.get_etcd_urls()))
         self.api.urls = [
             get_url(f"coordinator-{index}", CLIENT_PORT) for index in range(coordinator_count)]
         self.write_client_config(self.api.urls)

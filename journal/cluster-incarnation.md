@@ -1,0 +1,46 @@
+# Only an operator creates a cluster or replaces its etcd
+
+**Problem.** Nodes inferred whether an empty or older etcd meant a new cluster, a loss or a restore, and repaired it by themselves. Each inference
+had a timer (1.5 s, 5 s, 6 s, 100 ms) or a witness (marker files, map ancestry, the indexers' former copies), and each had a known wrong
+answer: WRONG-6, WRONG-38, WRONG-77 and WRONG-82, with 13 expected failures among the tests.
+
+**Rule.** A node uses etcd only while it holds the node's cluster with all that the node has seen of it. Otherwise etcd counts as down, a state that
+every caller already handles. One class, `EtcdGuard`, enforces that below all other code. [docs/etcd.md](../docs/etcd.md#incarnations) has the protocol.
+
+## Options
+
+| Question | Chosen | Rejected, and why |
+|---|---|---|
+| Keeping incarnations apart | A condition on every write, and a revision check on every answer | A key prefix per incarnation. A node that had missed the recovery would read "not found" and commit seals in the old prefix. Old room records would also stay |
+| The condition's key | One key per random incarnation id | The record's own revision: two recoveries into empty etcds give it the same one |
+| Noticing a restore after all nodes stopped | The revision of the store's own report, kept on its disk | etcd's revision alone. Restarted coordinators raise a backup's by their heartbeats, past every store's within minutes (`NodesThatAllRestartedWaitForTheStoresAndThenForTheRecovery`). etcd's own cluster id survives a restored disk |
+| Who waits for the stores | A coordinator after its start or an outage of etcd, for answers that rest on etcd alone | Every etcd call of every node. Commands of singing rooms would then depend on the stores after each change of etcd's leader |
+| What `init` writes | Only the record. The stores write the first map | The map too. `init` would need three running stores, and a second copy of the controller's logic |
+| How `recover` reaches the stores | Through etcd | Directly. It would need their addresses, which were in etcd, and the cluster secret |
+| Three stores restored from old backups | The operator names every store with data | A quorum alone, which those three form under their old map |
+| A backup's rooms | All end | Continuing them, which needed the skip of 65,536 and had four open cases |
+
+## What the model found
+
+[cluster_incarnation.pml](../models/cluster_incarnation.pml) failed on the first design, in which the new incarnation was the highest known plus one.
+A recovery that no store had recorded could take number 3, and the next one, after another loss, number 2. A backup of the first then passed for the newest.
+So the stores record the number before the incarnation begins, as in the first phase of Paxos. A random id tells equal numbers apart, which rolled-back disks can still cause.
+The corrected model has 4.1 million states, and each of seven planted faults fails.
+
+## Wrong guesses
+
+- A store first promised only "no less". A second recovery through stores that had missed the first then repeated its number, and a mixer that had seen the first stopped the cluster again. A new recovery now gets a higher one.
+- Confirming etcd only on a request made a coordinator that was later cut from the stores refuse the event feed (`ErasureTest.UnavailableMeansNoEffect`). It now confirms as soon as it is connected.
+- Confirming only for room lists, events and erasures missed `GET /v1/rooms/ID`, which showed a closed room's record from the backup. All record reads behind the API now wait.
+
+## Costs
+
+- One comparison in each etcd transaction, and one more watch per node. Not measured.
+- A lost room is not placed again while its stores lack a quorum. It used to be, after 100 ms.
+- A coordinator that restarts while most present stores are down answers nothing from room records until they return or count as absent.
+
+## The limit
+
+A store records what it has seen twice a second, and reports once a second. If a backup is from the last two seconds before every node stopped, or from a time
+after which no store that now runs reached etcd, then no running process and no disk differs from a run in which etcd stopped at the backup. The commands in
+between are lost unnoticed, unless one began a take that reached the stores. Only the operator knows of such a restore, and the runbook says to run `cuckoo cluster recover --force` after every one.

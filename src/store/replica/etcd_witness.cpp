@@ -1,0 +1,43 @@
+#include "store/replica/etcd_witness.h"
+
+namespace cuckoo::store {
+namespace {
+
+constexpr Duration kOfferPollInterval = 100ms;
+
+/// Returns false until the disk has recorded the incarnation that the offer names.
+Future<bool> send_offer(Replica& replica, cluster::EtcdGuard::Collection collection) {
+  cluster::EtcdGuard& guard = replica.environment.etcd_guard;
+  const uint64_t min_incarnation = replica.promise_incarnation(
+      std::max(collection.incarnation, guard.get_incarnation() + 1), collection.recovery_id);
+  const pb::DiskIdentity& synced = replica.get_synced_identity();
+  if (min_incarnation == 0 || synced.min_incarnation() < min_incarnation) co_return false;
+  pb::RecoveryOffer offer;
+  offer.set_min_incarnation(min_incarnation);
+  const MapPointer& map = replica.get_placement().get_map();
+  if (map && replica.get_trust() != pb::TRUST_EMPTY) offer.set_map(map->SerializeAsString());
+  const cluster::Transaction write{
+      .conditions = {{cluster::kClusterKey, collection.revision}},
+      .puts = {{kRecoveryOfferPrefix + replica.node_id, offer.SerializeAsString()}}};
+  const Result<cluster::Revision> revision = co_await guard.get_unguarded_store().commit(write);
+  co_return static_cast<bool>(revision);
+}
+
+}  // namespace
+
+Detached serve_as_etcd_witness(Replica& replica) {
+  const cluster::EtcdGuard& guard = replica.environment.etcd_guard;
+  replica.environment.transport.set_handler<pb::EtcdWitnessRequest>([&](const auto& /*request*/) {
+    return make_ready_future(replica.is_loaded() ? Result(guard.get_witness())
+                                                 : make_no_map_error());
+  });
+  for (std::optional<cluster::EtcdGuard::Collection> answered;;) {
+    co_await replica.environment.scheduler.sleep_for(kOfferPollInterval);
+    const std::optional<cluster::EtcdGuard::Collection> collection = guard.get_collection();
+    bool is_answered = !collection || collection == answered;
+    if (!is_answered) is_answered = co_await send_offer(replica, *collection);
+    if (is_answered) answered = collection;
+  }
+}
+
+}  // namespace cuckoo::store
