@@ -19,7 +19,7 @@ Confirming commands too gave 10 of 12 an unknown outcome beside a dead coordinat
 
 ## Outcome
 
-For a command, a coordinator checks only the ticket's signature. The primary checks the expiry, by the median of the mixers' clocks, so every coordinator gives the same answer, and one
-wrong clock changes nothing even if it is the primary's. The cost: an expired ticket's command reaches the primary, within the rate limits, and gets `not_found` if the room has closed.
+For a command, a coordinator checks only the ticket's signature. The primary checks the expiry, by the earlier of its own clock and the coordinator's, so one
+wrong clock refuses no valid ticket even if it is the primary's. A slow clock extends a ticket, but only for a user who has a seat. A first version used the median of the mixers' clocks, which the fix of WRONG-101 deleted. The cost: an expired ticket's command reaches the primary, within the rate limits, and gets `not_found` if the room has closed.
 Joins keep their second opinion, because a join can place a lost room again before any primary exists.
-Test: `OutageTest.ACommandsTicketExpiresByTheMixersClocksAndNotByACoordinators`.
+Test: `OutageTest.OneWrongClockDoesNotExpireACommandsTicket`.

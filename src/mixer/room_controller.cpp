@@ -65,8 +65,10 @@ void RoomController::remove_room() {
 
 Future<Result<pb::RoomEvent>> RoomController::apply_command(pb::RoomCommandRequest request) {
   if (request.has_issuer() && is_primary()) {
+    // One wrong clock, the coordinator's or this mixer's, must not refuse a valid ticket.
     const Status status = protocol::check_ticket_expiry(
-        request.issuer(), context_.peers.estimate_wall_time(request.coordinator_unix_ms()));
+        request.issuer(), std::min(context_.environment.scheduler.get_wall_time(),
+                                   WallTime(request.coordinator_unix_ms() * 1ms)));
     if (!status) return make_ready_future<Result<pb::RoomEvent>>(status.error());
   }
   if (awaits_members() && request.command().kind() != pb::COMMAND_LEAVE) {

@@ -746,7 +746,7 @@ TEST_F(OutageTest, LeaveWithAnExpiredTicketFreesTheSeatBesideASilentCoordinator)
   }
 }
 
-TEST_F(OutageTest, ACommandsTicketExpiresByTheMixersClocksAndNotByACoordinators) {
+TEST_F(OutageTest, OneWrongClockDoesNotExpireACommandsTicket) {
   const std::string ticket = create_ticket("ana", 10s);
   const auto send_command = [&](const std::string& origin) {
     const http::Request request{"POST",
@@ -757,13 +757,14 @@ TEST_F(OutageTest, ACommandsTicketExpiresByTheMixersClocksAndNotByACoordinators)
   };
   const std::string primary = world.wait_for(backend.get_room(take_id.room_id))->primary();
   const workload::Fault forward{.action = workload::FaultAction::kJumpClock, .jump_s = 86'400};
-  const workload::Fault backward{.action = workload::FaultAction::kJumpClock, .jump_s = -86'400};
-  ASSERT_TRUE(cluster.apply_fault(forward, {{load::Role::kCoordinator, 0},
-                                            {load::Role::kMixer, std::stoul(primary.substr(6))}}));
-  ASSERT_TRUE(cluster.apply_fault(backward, {{load::Role::kCoordinator, 1}}));
-  world.run_for(3s);
-  for (const std::string& origin : access.coordinator_addresses)
-    EXPECT_EQ(send_command(origin), 200) << origin;
+  for (const load::NodeRef& node : {load::NodeRef{load::Role::kCoordinator, 0},
+                                    {load::Role::kMixer, std::stoul(primary.substr(6))}}) {
+    ASSERT_TRUE(cluster.apply_fault(forward, {node}));
+    world.run_for(1500ms);
+    for (const std::string& origin : access.coordinator_addresses)
+      EXPECT_EQ(send_command(origin), 200) << origin;
+    ASSERT_TRUE(cluster.undo_fault(forward, {node}));
+  }
   world.run_for(8s);
   for (const std::string& origin : access.coordinator_addresses)
     EXPECT_EQ(send_command(origin), 401) << origin;
