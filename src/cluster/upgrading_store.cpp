@@ -104,6 +104,7 @@ template <typename Value, typename... Arguments>
 Future<Value> UpgradingStore::call_when_upgraded(
     Future<Value> (KeyValueStore::*method)(Arguments...), Arguments... arguments) {
   // The first calls of a node that needs no upgrade then succeed.
+  while (!status_ && scheduler_.now() < startup_deadline_) co_await scheduler_.sleep_for(10ms);
   if (!status_) co_await scheduler_.sleep_for(kUpgradeRetryDelay);
   if (!status_) co_return status_.error();
   Future<Value> result = (store_.*method)(std::move(arguments)...);

@@ -35,6 +35,7 @@ class UpgradingStore final : public KeyValueStore {
 
   Scheduler& scheduler_;
   KeyValueStore& store_;
+  const Time startup_deadline_ = scheduler_.now() + 1s;
   Status status_ = Error{ErrorCode::kUnavailable, "etcd has not answered yet"};
   Time next_log_time_ = Time::min();
 };

@@ -113,6 +113,18 @@ class UploadPermissionTest : public UploadFixture {
 
   uint32_t get_frame_index(Tick tick) const { return tick - segment.start_tick(); }
 
+  /// Cuts the mixers off from the stores between the mute's fence and its commit. Returns its tick.
+  Tick mute_without_saving_windows() {
+    simulation.etcd.set_commit_delay(300ms);
+    app.schedule_after(250ms, [this] {
+      simulation.network.add_partition({"mixer-0", "mixer-1", "mixer-2"},
+                                       {"store-0", "store-1", "store-2"});
+    });
+    const Tick tick = apply_command(pb::COMMAND_SET_MUTED, "ana", true).tick();
+    simulation.etcd.set_commit_delay(0ms);
+    return tick;
+  }
+
   api::Take finish_take_after(Duration duration) {
     world.run_for(duration);
     apply_command(pb::COMMAND_STOP);
@@ -214,11 +226,7 @@ TEST_F(UploadPermissionTest, WithoutEtcdOnlyFramesUpToTheStopAreDecided) {
   finish_take_after(2s);
   const auto etcd_partition =
       simulation.network.add_partition({"coordinator-0"}, {"etcd-0", "etcd-1", "etcd-2"});
-  // The stores do not learn of the mute.
-  simulation.network.add_partition({"mixer-0", "mixer-1", "mixer-2"},
-                                   {"store-0", "store-1", "store-2"});
-  const uint32_t mute_index =
-      get_frame_index(apply_command(pb::COMMAND_SET_MUTED, "ana", true).tick());
+  const uint32_t mute_index = get_frame_index(mute_without_saving_windows());
   world.run_for(4s);
   EXPECT_EQ(send_upload(ana, make_upload(0, 50)), "");
   const pb::UploadRequest upload = make_upload(mute_index, mute_index + 200);
@@ -245,10 +253,7 @@ TEST_F(UploadPermissionTest, FramesAfterTheStopShouldBeAcceptedWithoutEtcd) {
 
 TEST_F(UploadPermissionTest, FramesAfterTheStopAreDecidedAfterAStallOfEtcd) {
   finish_take_after(2s);
-  simulation.network.add_partition({"mixer-0", "mixer-1", "mixer-2"},
-                                   {"store-0", "store-1", "store-2"});
-  const uint32_t mute_index =
-      get_frame_index(apply_command(pb::COMMAND_SET_MUTED, "ana", true).tick());
+  const uint32_t mute_index = get_frame_index(mute_without_saving_windows());
   world.run_for(4s);
   simulator::Process& fault = world.create_process("fault");
   for (size_t index = 0; index < 3; ++index) {
