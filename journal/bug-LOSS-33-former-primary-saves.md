@@ -1,4 +1,4 @@
-# LOSS-33: a primary that was cut off saved a replaced device (partly fixed)
+# LOSS-33: a primary that was cut off saved a replaced device
 
 **Found by.** An independent tester, privacy.
 
@@ -46,3 +46,6 @@ passed without a change. A standby that was dropped and later claims the room di
   only down, which the primary cannot tell from that cut. It was left out.
 - Two mixers are cut off, and their successor runs f00763d ([LOSS-39](bug-LOSS-39-lease-beside-previous-successor.md)). That binary mutes without asking or telling a voter, so the other side receives what it would if that mixer and etcd were dead.
   The only fix is to save nothing without etcd after any loss of a mixer during an upgrade. [LOSS-40](bug-LOSS-40-lease-renewed-by-other-rooms-heartbeats.md) has a variant, which the model lacks.
+
+**Outcome.** Fixed. [Capture fences](capture-fences.md) replaced the save lease, and the tests named above went with it. The remaining cases are now
+`SaveFenceTest.PartitionThatBeginsDuringTheCommitSavesNoMutedFrame` and `SaveFenceTest.SingerWhoReachesBothSidesAndIgnoresTheMuteIsNotSaved`. Mixers of f00763d no longer join a cluster.

@@ -15,3 +15,5 @@ A mixer whose takeover is unclaimed now gets no lease without etcd once a renewa
 Of the requests that a standby of f00763d answers, only a veto depends on its sequence. That needs a revision above those that it has consented to, and makes it refuse the revision afterwards.
 
 **Tests.** `SaveFenceTest.HeartbeatsOfThePreviousReleaseRenewNoLeaseWithoutItsConsent`, `tests/repro/history/lease_renewed_by_other_rooms_heartbeats.py`.
+
+**Outcome.** Fixed. The lease is gone, and [capture fences](capture-fences.md) do not depend on any mixer's answer. Test: `OutdatedStandbyTest.SavesNoMutedFrameAfterItsTakeover`.

@@ -1,4 +1,4 @@
-# MISS-70: without etcd, a room's last mixer saved nothing (partly fixed)
+# MISS-70: without etcd, a room's last mixer saved nothing
 
 **Found by.** An independent tester of the fixes, mixer.
 
@@ -17,3 +17,6 @@
 
 **Tests.** `SaveFenceTest.LastMixerSavesWithoutEtcdWhileAllStoresAnswer`, which has the second case as an expected failure, `SaveFenceTest.PrimarySavesWithoutEtcdAfterBothStandbysCrash`, `SaveFenceTest.ExpectedFailureMiss70*`,
 `tests/repro/history/last_mixer_stops_saving_without_etcd.py`.
+
+**Outcome.** With [capture fences](capture-fences.md), any mixer that reaches two stores saves without etcd (`SaveFenceTest.LastMixerSavesWithoutEtcdAndOneStore`). Two limits remain, by design.
+A command that ends a capture gets 503 while two of the room's stores are unreachable. If etcd is lost during such a command's commit, nobody knows whether it applied, and that singer's frames wait for etcd.

@@ -9,3 +9,5 @@
 **Why it is open.** No fix was tried. Counting their refusal as a vote would let both sides of a partition count the same store, which loses frames. Upgrading the stores ends it.
 
 **Tests.** The expected failure `SaveFenceTest.ExpectedFailureMiss79StoresOfThePreviousReleaseGiveNoLease`, and `tests/repro/history/lease_beside_previous_stores.py`, which needs f00763d.
+
+**Outcome.** Gone with the lease ([capture fences](capture-fences.md)). Stores of another protocol version are refused.

@@ -41,3 +41,6 @@ kept the position, and announced it 0.15 and 1.4 s late.
 A primary never announces a position with under 450 ms of notice. So when one is still unannounced at 350 ms, it now tells its standbys, whatever its write is doing. A successor treats that as a
 resignation for positions up to that tick. It cannot cover later ones, because the rewrite may win (`EXPIRY_COVERS_REWRITES` in the model). It is a new message, because an earlier release would take
 a resignation with a tick for a whole one. It costs two requests for each write that takes over 270 ms longer than expected. Both seeds are in `workloads/regressions/`.
+
+**Outcome.** A limit, which the member is now told of. The session compares each new segment with its room clock, logs a warning, and libcuckoo raises `CUCKOO_EVENT_LATE_COMMAND` with the position at which the member joins in.
+The notice period is documented as conditional. The expected failure became `SingingRoom.SeekIsReportedAsLateIfAllMixersDieBeforeItsAnnouncement`.

@@ -11,6 +11,7 @@ constexpr Duration kFenceWriteTimeout = 1500ms;
 
 struct FenceWrite {
   void add_response(StoreIndex index, Result<pb::WriteResponse> response) {
+    --pending_count;
     if (response) {
       answers.emplace_back(index, std::move(*response));
     } else {
@@ -19,7 +20,7 @@ struct FenceWrite {
     }
     if (has_write_quorum(*map, answers, [](const pb::WriteResponse&) { return true; })) {
       promise.resolve({});
-    } else if (--pending_count == 0 || answers.size() + pending_count < kWriteQuorum) {
+    } else if (pending_count == 0 || answers.size() + pending_count < kWriteQuorum) {
       promise.resolve(
           Error{ErrorCode::kUnavailable, "too few replicas synced the fence" + failures});
     }
