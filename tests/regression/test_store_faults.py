@@ -89,7 +89,6 @@ def test_seal_waits_for_the_intact_copy_after_a_corrupt_index_log(new_cluster):
     assert count_frames(room.wait_for_take()) == singer.frame_count
 
 
-@pytest.mark.known_issue("SEC-12")
 def test_quarantined_files_are_deleted_although_an_earlier_take_lost_chunks(cluster, room):
     singer = UploadingSinger(room, "ann")
     room.start_take()

@@ -157,8 +157,8 @@ TEST(Removal, QuarantinedFilesThatMayHoldTheLastCopyAreKeptAndReported) {
             std::vector<std::string>{"store-0"});
 }
 
-TEST(Removal, QuarantinedFilesAreKeptIfNoPeerHasAnIntactCopyOfAnUnsealedChunk) {
-  for (const bool is_sealed_first : {false, true}) {
+TEST(Removal, QuarantinedFilesAreKeptOnlyIfAChunkWasLostAfterTheQuarantine) {
+  for (const std::string_view seal_time : {"never", "before", "during the rebuild"}) {
     StoreCluster cluster;
     cluster.run_for(1min);
     cluster.kill_store(2);
@@ -167,18 +167,42 @@ TEST(Removal, QuarantinedFilesAreKeptIfNoPeerHasAnIntactCopyOfAnUnsealedChunk) {
     ASSERT_TRUE(cluster.wait_until_saved());
     ASSERT_TRUE(cluster.stores[1].disk.truncate_blobs(1));
     // The seal then lists the chunk as lost.
-    if (is_sealed_first) {
+    if (seal_time == "before") {
       ASSERT_TRUE(cluster.stores[0].disk.truncate_blobs(1));
     }
     cluster.run_for(6s);
+    if (seal_time != "before") cluster.stores[0].disk.set_read_errors(true);
     cluster.start_store(2);
-    if (is_sealed_first) cluster.wait_for(cluster.start_seal(make_description(take_id, 20)));
+    const auto seal = [&] { cluster.wait_for(cluster.start_seal(make_description(take_id, 20))); };
+    if (seal_time == "before") seal();
+    cluster.run_for(20s);
     cluster.stores[0].disk.quarantine_contents();
+    cluster.stores[0].disk.set_read_errors(false);
+    if (seal_time == "during the rebuild") seal();
     cluster.run_for(30s);
     cluster.start_store(0);
     cluster.run_for(30s);
-    EXPECT_TRUE(cluster.stores[0].disk.has_quarantined_files()) << is_sealed_first;
+    EXPECT_EQ(cluster.stores[0].disk.has_quarantined_files(), seal_time != "before") << seal_time;
   }
+}
+
+TEST(Removal, SealThatCannotSearchQuarantinedFilesMakesTheirStoreKeepThem) {
+  StoreCluster cluster;
+  const TakeId take_id = cluster.draw_take_id();
+  cluster.simulation.network.add_partition({"mixer-0"}, {"store-2"});
+  cluster.append_range(take_id, 0, 20);
+  ASSERT_TRUE(cluster.wait_until_saved());
+  ASSERT_TRUE(cluster.stores[1].disk.truncate_blobs(1));
+  // Store 0 compares itself only after the seal, so the manifest alone shows it the loss.
+  cluster.stores[0].disk.quarantine_contents();
+  cluster.stores[0].disk.set_full(true);
+  cluster.run_for(1s);
+  const Future<> seal = cluster.start_seal(make_description(take_id, 20), 1);
+  cluster.run_for(20s);
+  cluster.stores[0].disk.set_full(false);
+  cluster.wait_for(seal);
+  cluster.run_for(30s);
+  EXPECT_TRUE(cluster.stores[0].disk.has_quarantined_files());
 }
 
 TEST(Removal, QuarantinedFilesAreKeptIfARolledBackPeerHasLostTheOtherCopy) {

@@ -152,6 +152,7 @@ struct SealedTake {
   BlobKeys lost_keys;
   std::vector<MemberId> confirmed_member_ids;
   uint32_t revision_floor = 0;
+  bool is_loss_proven = false;
 
   /// Every blob that the manifest refers to.
   [[nodiscard]] BlobKeys list_referenced_keys() const;

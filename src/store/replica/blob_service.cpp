@@ -125,6 +125,7 @@ Future<Result<pb::FetchBlobsResponse>> BlobService::fetch_blobs(pb::FetchBlobsRe
     *response.mutable_state() = read_state(reader, take_id);
   };
   const Status status = co_await replica_.run_read(read_blobs);
+  response.set_has_quarantined_files(replica_.get_disk_state().has_quarantined_files);
   co_return make_response(status, std::move(response));
 }
 

@@ -88,6 +88,7 @@ Future<Result<size_t>> Repairer::copy_page(TakeId take_id, MissingBlobs& missing
     co_return Error{ErrorCode::kInternal, "a store returned the wrong number of blobs"};
   }
   missing.has_read_errors |= response->has_read_errors();
+  missing.has_quarantined_source |= response->has_quarantined_files();
   if (is_open(response->state()) && std::ranges::all_of(response->blobs(), &std::string::empty))
     co_return size_t{0};
   BlobKeys missing_keys;
@@ -145,6 +146,7 @@ Future<Result<Repairer::MissingBlobs>> Repairer::copy_pages(TakeId take_id, Blob
     if (!status) co_return status.error();
     missing.keys.insert(missing.keys.end(), page.keys.begin(), page.keys.end());
     missing.has_read_errors |= page.has_read_errors;
+    missing.has_quarantined_source |= page.has_quarantined_source;
   }
   co_return missing;
 }
@@ -154,9 +156,10 @@ Future<Result<Repairer::MissingBlobs>> Repairer::copy_from_peers(TakeId take_id,
                     CopyPurpose::kSeal);
 }
 
-Future<Result<BlobKeys>> Repairer::copy_blobs(TakeId take_id, BlobKeys keys, Time listing_time) {
+Future<Result<Repairer::MissingBlobs>> Repairer::copy_blobs(TakeId take_id, BlobKeys keys,
+                                                            Time listing_time) {
   Result<MissingBlobs> missing = co_await copy_from_peers(take_id, keys);
-  if (!missing || missing->keys.empty()) co_return confirm_loss(take_id, missing);
+  if (!missing || missing->keys.empty()) co_return missing;
   // A chunk that is corrupt on one replica can still be saved by a second, slower one.
   Scheduler& scheduler = replica_.environment.scheduler;
   co_await scheduler.sleep_for(listing_time + kAppendSettleTime - scheduler.now());
@@ -178,7 +181,12 @@ Future<Result<BlobKeys>> Repairer::copy_blobs(TakeId take_id, BlobKeys keys, Tim
   };
   const Status status = co_await replica_.run_read(exclude_own_blobs);
   if (!status) co_return status.error();
-  co_return confirm_loss(take_id, missing);
+  missing->has_quarantined_source |=
+      replica_.get_disk_state().has_quarantined_files ||
+      (missing_elsewhere && missing_elsewhere->has_quarantined_source);
+  const Result<BlobKeys> lost_keys = confirm_loss(take_id, missing);
+  if (!lost_keys) co_return lost_keys.error();
+  co_return missing;
 }
 
 Future<Status> Repairer::restore_blobs(TakeId take_id, BlobKeys keys, CopyPurpose purpose) {
@@ -256,10 +264,10 @@ Future<Status> Repairer::pull_take(TakeId take_id, std::string address) {
     const auto missing = co_await copy_pages(take_id, *keys, addresses, CopyPurpose::kRepair);
     if (!missing) co_return missing.error();
     // A chunk that is corrupt at the source may be saved, so the other holders must be asked.
-    const auto lost_keys =
+    const auto lost =
         co_await copy_blobs(take_id, missing->keys, replica_.environment.scheduler.now());
-    if (lost_keys && !lost_keys->empty()) replica_.keep_quarantined_files();
-    co_return lost_keys ? Status() : lost_keys.error();
+    if (lost && !lost->keys.empty()) replica_.keep_quarantined_files();
+    co_return lost ? Status() : lost.error();
   };
   co_return co_await run_exclusively(take_id, copy_missing_blobs);
 }
@@ -267,7 +275,7 @@ Future<Status> Repairer::pull_take(TakeId take_id, std::string address) {
 Future<Result<Repairer::Inventory>> Repairer::read_inventory(TakeId take_id) {
   Inventory inventory;
   const bool has_quarantined_files = replica_.get_disk_state().has_quarantined_files;
-  bool has_lost_chunks = false;
+  bool has_unproven_loss = false;
   const auto read_keys = [&](DiskReader& reader) {
     inventory.state = read_state(reader, take_id);
     inventory.stored_keys = list_blobs(reader, take_id);
@@ -275,10 +283,10 @@ Future<Result<Repairer::Inventory>> Repairer::read_inventory(TakeId take_id) {
                                                      : list_needed_blobs(reader, inventory.state);
     if (!has_quarantined_files) return;
     const std::optional<SealedTake> sealed = read_sealed_take(reader, inventory.state);
-    has_lost_chunks = sealed && !sealed->lost_keys.empty();
+    has_unproven_loss = sealed && !sealed->lost_keys.empty() && !sealed->is_loss_proven;
   };
   const Status status = co_await replica_.run_read(read_keys);
-  if (has_lost_chunks) replica_.keep_quarantined_files();
+  if (has_unproven_loss) replica_.keep_quarantined_files();
   co_return make_response(status, std::move(inventory));
 }
 

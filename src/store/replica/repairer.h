@@ -18,12 +18,21 @@ enum class CopyPurpose { kRepair, kRead, kSeal };
 /// the scrubber finds damaged, and on behalf of seals, reads and catch-up.
 class Repairer {
  public:
+  /// What a copy has found on none of its sources.
+  struct MissingBlobs {
+    BlobKeys keys;
+    /// One of them may still be intact on a disk that could not be read, or that of a silent store.
+    bool has_read_errors = false;
+    /// A source has files that it could not search.
+    bool has_quarantined_source = false;
+  };
+
   explicit Repairer(Replica& replica);
 
   /// Stores each blob from the first peer that has it intact. Returns the keys that no replica has
   /// kAppendSettleTime after `listing_time`, when they were known to exist. Fails if a store that
   /// did not answer, or could not read them, might have them.
-  Future<Result<BlobKeys>> copy_blobs(TakeId take_id, BlobKeys keys, Time listing_time);
+  Future<Result<MissingBlobs>> copy_blobs(TakeId take_id, BlobKeys keys, Time listing_time);
   /// Like copy_blobs(), but fails with kDataLoss at once if no store at all has one of the blobs.
   Future<Status> restore_blobs(TakeId take_id, BlobKeys keys, CopyPurpose purpose);
   /// Merges the take's state from `address` and copies its blobs that no manifest refers to.
@@ -44,13 +53,6 @@ class Repairer {
     BlobKeys stored_keys;
     /// What the take must have. Nothing if it is readable and its manifest is not intact.
     std::optional<BlobKeys> needed_keys;
-  };
-
-  /// What a copy has found on none of its sources.
-  struct MissingBlobs {
-    BlobKeys keys;
-    /// One of them may still be intact on a disk that could not be read, or that of a silent store.
-    bool has_read_errors = false;
   };
 
   struct ReadErrorPeriod {

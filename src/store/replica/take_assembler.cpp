@@ -158,11 +158,16 @@ Future<Status> TakeAssembler::consume_blobs(Assembly& assembly, BlobKeys keys,
   const auto read_blobs = [&](DiskReader& reader) { missing_keys = consumer(reader, keys); };
   Status status = co_await replica_.run_read(read_blobs);
   if (!status || missing_keys.empty()) co_return status;
-  const Result<BlobKeys> lost_keys =
+  const Result<Repairer::MissingBlobs> lost =
       co_await repairer_.copy_blobs(assembly.take_id, missing_keys, assembly.listing_time);
-  if (!lost_keys) co_return lost_keys.error();
-  keys = subtract_keys(keys, *lost_keys);
-  assembly.sealed.lost_keys = unite_keys(assembly.sealed.lost_keys, *lost_keys);
+  if (!lost) co_return lost.error();
+  keys = subtract_keys(keys, lost->keys);
+  SealedTake& sealed = assembly.sealed;
+  if (!lost->keys.empty()) {
+    sealed.is_loss_proven = (sealed.lost_keys.empty() || sealed.is_loss_proven) &&
+                            !lost->has_read_errors && !lost->has_quarantined_source;
+  }
+  sealed.lost_keys = unite_keys(sealed.lost_keys, lost->keys);
   status = co_await replica_.run_read(read_blobs);
   if (!status || missing_keys.empty()) co_return status;
   co_return Error{ErrorCode::kUnavailable, "a copied chunk is missing"};
