@@ -27,3 +27,7 @@ continues from there if the report is the same. That costs a read and a write a 
 
 **Tests.** `Trust.KnownIssueRestartBesideADeadStoreMakesTakesUnavailable` is the expected failure, and
 `RestartWithAPeerGoneForGoodWaitsUntilItIsAbsentOrWithoutMixersUntilItIsLost` checks both limits.
+
+## Outcome
+
+The promise is withdrawn; see [the quorum rule without exceptions](take-store-quorum-without-exceptions.md). The groups wait until the store returns or is replaced, and an alert names it. Test: `Trust.RestartBesideADeadStoreWaitsUntilItReturnsOrIsReplaced`.

@@ -128,3 +128,7 @@ Deletions and erasures that wait for all three replicas contradict premise 1. A 
 premise 3.
 A fixed wait of 100 ms for the third replica would let one slow store delay every save (S20).
 Copying the marks of a seal's proposal does not replace the reader's copy: a rollback to just after the proposal still hides the revision.
+
+## Outcome
+
+Fixed by [the quorum rule without exceptions](take-store-quorum-without-exceptions.md), which withdraws the premise of the proof above. Test: `HiddenRollback.FirstRevisionHasAChunkThatWasSavedWithoutEtcd`.

@@ -11,3 +11,7 @@ has the write marks of the other two.
 **Fix.** None. Confirming the chunk before its marks are recorded would restore LOSS-7, which is worse, so that fix stays. Recording the marks on other nodes than etcd was not tried.
 
 **Test.** Expected failure: `Fault.KnownIssueOneSlowStoreDelaysSavesByACommitToEtcd`, which also keeps the delay under 1 s.
+
+## Outcome
+
+Fixed by [the quorum rule without exceptions](take-store-quorum-without-exceptions.md): a save returns at the second acknowledgement. Test: `Fault.SlowEtcdBesideASlowStoreDelaysNoSave`.

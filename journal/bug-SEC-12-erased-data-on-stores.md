@@ -59,3 +59,9 @@ The directory stays while the store holds any take with lost chunks, because it 
 its loss precedes the quarantine, and a wrong guess from the clocks would delete a last copy.
 
 A reviewer noted that nothing told the operator. `cuckoo_store_quarantined` and the alert `CuckooStoreKeepsDamagedFiles` now do (`Removal.MetricShowsQuarantinedFilesUntilTheyAreDeleted`, `tests/system/alerts_test.yml`). The bug stays open.
+
+## Outcome
+
+A manifest now records whether every store was searched for its lost chunks, so an earlier loss no longer keeps the directory (`Removal.QuarantinedFilesAreKeptOnlyIfAChunkWasLostAfterTheQuarantine`).
+The rest is a limit. If a peer was not verified from the quarantine until the comparison, its disk can be an older one, and the directory the last copy
+(`Removal.QuarantinedFilesAreKeptIfARolledBackPeerHasLostTheOtherCopy`). The records of damage above could not rule that out, and are removed; see [the quorum rule without exceptions](take-store-quorum-without-exceptions.md). Erasures then report `is_complete: false`, and an alert fires.

@@ -33,3 +33,7 @@ no node that saw the deletion is left (`HiddenRollback.KnownIssueDeletedTakeRetu
 [LOSS-7](bug-LOSS-7-hidden-rollback.md#what-remains-and-why) proves that three stores cannot avoid that. Waiting for all three replicas would, but
 the audit check behind S22 deletes a take and erases a user while one of three stores is down.
 So no fix is possible for that run.
+
+## Outcome
+
+Fixed by [the quorum rule without exceptions](take-store-quorum-without-exceptions.md). Test: `HiddenRollback.DeletedTakeDoesNotReturnAfterALossOfEtcdAndTheClient`.

@@ -70,3 +70,7 @@ That costs 6 bytes per manifest once a floor exists. `HiddenRollback.StoresWithL
 | The revision goes back | No fix is possible, by LOSS-7's proof |
 | Late clocks reuse the number of a first revision that its mixer seals again (`KnownIssueStoresWithLateClocksReuseTheNumberOfAMixersFirstRevision`), or do not raise an earlier floor | Not reached. Two designs were rejected without being built. A floor for every take would give all later takes a first revision of 10 digits. A fixed step above the earlier floor would be taken twice, because both stores raise it, and put the floor into the future |
 | The hidden revision gets 404 after its replica's return (an expected failure in `NumbersOfHiddenRevisionsAreNotReused`) | Not reached. Its frames are in the next revision. Serving it would break S7 instead of S9, because the revision at the floor lacks them |
+
+## Outcome
+
+Fixed by [the quorum rule without exceptions](take-store-quorum-without-exceptions.md). No store raises the revision floor any more. Test: `HiddenRollback.RevisionsKeepTheirNumbersAndContentAfterALossOfEtcdAndTheSealer`.

@@ -58,3 +58,7 @@ It costs up to 150 bytes per peer in each answer. A read during which a replica 
 **No fix is possible** if neither the reader nor the other replica has heard of the replacement (`Trust.KnownIssueReplacedStoreGivesAnOldAnswerIfNoReachableNodeKnowsOfTheReplacement`). The three then have the same state as after a mere pause,
 in which they must answer without etcd and the third store (S10). An empty disk is rebuilt only from both peers, so that takes a copied disk, or a replica whose own polls of the replacement all failed.
 The replica also forgets a copied disk's predecessor when it restarts itself, or after 16 restarts of the replacement.
+
+## Outcome
+
+Fixed by process numbers, which replace all of the above; see [the quorum rule without exceptions](take-store-quorum-without-exceptions.md). Tests: `Trust.ReplacementOnACopiedDiskAcknowledgesNothingUntilBothPeersKnowOfIt` and `Trust.AcknowledgementOfAReplacedProcessDoesNotCount`.

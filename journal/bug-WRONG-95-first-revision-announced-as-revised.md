@@ -15,3 +15,7 @@
 
 **Tests.** `EtcdLoss.MixersFirstRevisionAtTheFloorIsNotAnnouncedAsRevised` fails without the fix. `KnownIssueRecoveredFirstRevisionAtTheFloorIsAnnouncedAsRevised` is the expected failure;
 `tests/repro/known/first_revision_announced_as_revised.py`.
+
+## Outcome
+
+Fixed by [the quorum rule without exceptions](take-store-quorum-without-exceptions.md): no store raises the floor, and a first revision is never announced. Test: `EtcdLoss.RecoveredFirstRevisionIsNumberOneAndNotAnnouncedAsRevised`.

@@ -32,3 +32,7 @@ A coordinator makes up to 10 such commits a second. Both still work without etcd
 
 **What remains (not reached).** A third replica that has missed both the seal and the removal omits the take too, so the list records nothing (`HiddenRollback.KnownIssueListingCountsAThirdReplicaThatNeverHadTheDeletedTake`).
 It must be cut from both peers but not from the coordinator. Recording marks for every list would close that, at a commit and a sync of every store per list in a healthy cluster.
+
+## Outcome
+
+Fixed by [the quorum rule without exceptions](take-store-quorum-without-exceptions.md), and by confirming removals before a list. Tests: `HiddenRollback.DeletionStaysOnceAListingWithAReplicaThatMissedTheSealHasShownIt` and `Removal.ChangeOnOneReplicaStaysOnceAListingBesideAReplicaWithoutTheTakeHasShownIt`.
