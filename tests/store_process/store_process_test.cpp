@@ -1,5 +1,7 @@
 #include <gtest/gtest.h>
 
+#include <fstream>
+
 #include "tests/store_process/process_stores.h"
 
 namespace cuckoo::store {
@@ -18,6 +20,11 @@ class RealProcessStores : public testing::Test {
     stores.record_takes(10, 25);
     std::ranges::for_each(stores.get_stores(), ProcessStores::cut_power);
     set_planted_bug(false);
+    for (const auto& store : stores.get_stores()) {
+      // Otherwise the stores wait if their reports in etcd show that they have lost writes.
+      if (skips_sync)
+        std::ofstream(store.process.get_data_directory() / "accept-data-loss").close();
+    }
     stores.start_processes();
     stores.seal_takes();
     return stores.read_takes();
