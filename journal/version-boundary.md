@@ -21,3 +21,6 @@ and 3f11dee7's send the same join. The unsafe request is: a member's own leave w
 **Cost.** Three reads of etcd at a node's start, and one every 30 s to log a stray old node. The upgrade restarts the cluster and cannot be undone.
 
 **Tests.** `UpgradingStoreTest`, `TlsTransportTest.RefusesANodeOfAnotherProtocolVersion`, `OutageTest.OwnLeaveWithoutInstanceIdIsRefusedAndUnseatsNobody`, and `upgrade_test.py` on the data of three releases.
+
+**By hand, once,** on real processes, with an app on the library of 3f11dee7 singing throughout. Beside one old mixer the new nodes stayed unready and named it. They were up 5.7 s after it had stopped.
+The take was complete, with all 1,328 frames. An old mixer that was started later did not appear in the status, and an old store refused its upgraded directory.
