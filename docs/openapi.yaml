@@ -720,6 +720,13 @@ components:
         erasure: {$ref: "#/components/schemas/UserErasure"}
         is_from_member: {type: boolean, description: A member sent the command.}
         unsettled_participant_mask: {$ref: "#/components/schemas/Id"}
+        is_fenced: {type: boolean, description: Two stores synced a fence for each capture that the event ends.}
+        lifted_fence:
+          type: object
+          description: The fence that a lift_fence lifts.
+          properties:
+            member_id: {type: integer}
+            number: {type: integer}
     UserErasure:
       type: object
       required: [last_sequence, member_ids]
@@ -908,6 +915,8 @@ components:
         link: {$ref: "#/components/schemas/LinkReport"}
         declarations: {type: array, items: {$ref: "#/components/schemas/CaptureDeclaration"}}
         windows: {type: array, items: {$ref: "#/components/schemas/CaptureWindow"}}
+        fence_number: {type: integer, description: Of the last capture fence that an event has used or lifted.}
+        has_unfenced_leave: {type: boolean, description: A run has left by itself since that fence.}
     CaptureDeclaration:
       type: object
       description: What one run of a member's app captured.

@@ -15,11 +15,9 @@ std::optional<std::string> percent_decode(std::string_view text) {
   for (size_t index = 0; index < text.size(); ++index) {
     uint8_t byte = text[index];
     if (byte == '%') {
-      const std::string_view digits = text.substr(index + 1, 2);
-      if (digits.size() != 2 ||
-          std::from_chars(digits.data(), digits.data() + 2, byte, 16).ptr != digits.data() + 2) {
-        return std::nullopt;
-      }
+      if (index + 2 >= text.size()) return std::nullopt;
+      const char* const digits = &text[index + 1];
+      if (std::from_chars(digits, digits + 2, byte, 16).ptr != digits + 2) return std::nullopt;
       index += 2;
     }
     decoded.push_back(static_cast<char>(byte));
