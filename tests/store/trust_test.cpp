@@ -521,9 +521,11 @@ TEST(Trust, RestartBesideADeadStoreWaitsUntilItReturnsOrIsReplaced) {
                 testing::ElementsAre(testing::Pair("store-2", kGroupCount)));
     Metrics metrics;
     cluster.stores[1].service->collect_metrics(metrics);
-    const auto metric = std::ranges::find(metrics, "cuckoo_store_waiting_groups", &Metric::name);
-    ASSERT_NE(metric, metrics.end());
-    EXPECT_EQ(metric->labels.at("awaited_store"), "store-2");
+    std::erase_if(metrics, [](const Metric& metric) {
+      return metric.name != "cuckoo_store_waiting_groups" || metric.value == 0;
+    });
+    ASSERT_EQ(metrics.size(), 1);
+    EXPECT_EQ(metrics[0].labels.at("awaited_store"), "store-2");
 
     if (is_replaced) cluster.stores[2].disk.wipe_contents();
     cluster.start_store(2);

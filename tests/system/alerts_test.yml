@@ -37,8 +37,8 @@ tests:
       - { series: 'cuckoo_mixer_oldest_unfinished_take_seconds', values: 25x180 35+10x180 }
       - { series: 'cuckoo_store_slow', values: 0x180 1x180 }
       - { series: 'cuckoo_store_trust', values: 2x180 0x180 }
-      - { series: 'cuckoo_store_waiting_groups{instance="a",awaited_store="store-2"}', values: _x100 256x3 stale _x75 256x180 }
-      - { series: 'cuckoo_store_waiting_groups{instance="b",awaited_store="store-2"}', values: _x180 256x180 }
+      - { series: 'cuckoo_store_waiting_groups{awaited_store="store-1"}', values: 0x361 }
+      - { series: 'cuckoo_store_waiting_groups{awaited_store="store-2"}', values: 0x176 256x3 256x180 }
       - { series: 'cuckoo_store_unproven_groups', values: 0x180 256x180 }
       - { series: 'cuckoo_store_incomplete_takes', values: 0x361 }
       - { series: 'cuckoo_store_corrupt_blobs_total', values: 0x180 1x180 }

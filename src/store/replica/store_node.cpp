@@ -53,10 +53,15 @@ class ReplicatedStoreNode final : public StoreNode {
     add_metric("incomplete_takes", "Finished takes that wait for repair, at most 100 per group.",
                report.incomplete_take_count());
     add_metric("trust", "-2: empty or older disk, 0: recovering, 2: verified.", report.trust());
-    for (const auto& [node_id, group_count] : report.waiting_group_counts()) {
-      add_metric("waiting_groups", "Placement groups without a quorum until awaited_store returns.",
-                 group_count);
-      metrics.back().labels = {{"awaited_store", node_id}};
+    if (const MapPointer& map = replica_.get_placement().get_map()) {
+      const std::map<std::string, uint32_t>& counts = synchronizer_.get_waiting_group_counts();
+      for (const StoreIndex index : find_holders(*map, replica_.get_held_groups())) {
+        const std::string& node_id = map->stores(index).node_id();
+        add_metric("waiting_groups",
+                   "Placement groups without a quorum until awaited_store returns.",
+                   counts.contains(node_id) ? counts.at(node_id) : 0);
+        metrics.back().labels = {{"awaited_store", node_id}};
+      }
     }
     add_metric("unproven_groups",
                "Groups verified in the last hour with one empty and one unverified replica.",
