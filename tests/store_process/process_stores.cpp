@@ -94,6 +94,8 @@ void ProcessStores::lose_etcd() {
   local_cluster::ManagedProcess& process = cluster_.get_etcd().get_members()[0].process;
   process.kill();
   remove_all(process.get_data_directory());
+  require_success(cluster_.get_etcd().start_members());
+  require_success(cluster_.recover_cluster());
 }
 
 std::shared_ptr<process::FaultSwitches> ProcessStores::get_switches(const Node& store) {

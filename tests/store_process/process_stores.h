@@ -22,7 +22,7 @@ class ProcessStores {
   void start_processes();
   /// Kills the store and drops its unsynced writes.
   static void cut_power(Node& store);
-  /// Kills etcd and deletes its data.
+  /// Replaces etcd with an empty one, and recovers the cluster.
   void lose_etcd();
   std::span<Node> get_stores() { return cluster_.get_nodes(); }
   static std::shared_ptr<process::FaultSwitches> get_switches(const Node& store);
