@@ -38,9 +38,10 @@ def record_take(cluster: Cluster, user_ids: list[str]) -> str:
         take_id: str = cluster.call_api("list_room_takes", room_id=room_id)["takes"][0]["take_id"]
         wait_until(lambda: cluster.call_api("get_take", take_id=take_id)["state"] == "finished")
     cluster.call_api("send_command", {"kind": "close"}, room_id=room_id)
-    segment = cluster.call_api("get_take", take_id=take_id)["stems"][0]["ranges"][0]["segment"]
-    upload = capture_pb2.UploadRequest(take_number=segment)
-    upload.runs.add(segment=segment, first_frame_index=200, payloads=[b"\xf8" + bytes(159)] * 5)
+    run = cluster.call_api("get_take", take_id=take_id)["stems"][0]["ranges"][-1]
+    upload = capture_pb2.UploadRequest(take_number=run["segment"])
+    upload.runs.add(segment=run["segment"], payloads=[b"\xf8" + bytes(159)] * 5,
+                    first_frame_index=run["first_frame_index"] + run["frame_count"])
     cluster.call_api("upload_frames", upload.SerializeToString(), bearer=singers[0].upload_token)
     wait_until(lambda: cluster.call_api("get_take", take_id=take_id)["manifest_revision"] == 2)
     return take_id
