@@ -177,19 +177,23 @@ TEST(Fault, NewReplicaDoesNotAcknowledgePastAFenceItHasNotSeen) {
   EXPECT_FALSE(cluster.wait_until_saved());
 }
 
-TEST(Fault, StoreWipedBetweenTheTwoAcknowledgementsFetchesTheChunkAgain) {
+TEST(Fault, StoreWipedBetweenTheTwoAnswersToAWriterStillGetsTheChunk) {
   StoreCluster cluster;
   simulator::Network& network = cluster.simulation.network;
   network.add_partition({"mixer-0"}, {"store-2"});
   const auto delay = network.add_partition({"mixer-0"}, {"store-1"});
   const TakeId take_id = cluster.draw_take_id();
   cluster.append_range(take_id, 0, 20);
-  cluster.run_for(300ms);
+  // The chunk closes at a random phase, and its writer then reads the capture fences.
+  cluster.run_for(1s);
   cluster.stores[0].disk.wipe_contents();
   cluster.start_store(0);
-  cluster.run_for(3s);
+  cluster.run_for(2s);
+  ASSERT_TRUE(cluster.stores[0].service->is_ready());
   network.heal_partition(delay);
-  ASSERT_TRUE(cluster.wait_until_saved(1s));
+  // The first answer no longer counts, so the read is repeated when its third call times out.
+  ASSERT_FALSE(cluster.wait_until_saved(1s));
+  ASSERT_TRUE(cluster.wait_until_saved(2s));
   ASSERT_TRUE(cluster.wait_until_settled());
   cluster.kill_store(1);
   cluster.wait_for(cluster.start_seal(make_description(take_id, 20), 1));
