@@ -1,7 +1,10 @@
 """Stores on failing or damaged disks, and what they report."""
 
+import base64
+import contextlib
 import os
 import re
+import shutil
 import signal
 
 from support.api import FRAME_RATE, NO_RESPONSE, UploadingSinger, count_frames
@@ -20,6 +23,19 @@ def flip_bit(path, offset):
 def get_index_log_sizes(cluster, node_id):
     paths = cluster.get_data_directory(node_id).rglob("index/*.log")
     return {path: path.stat().st_size for path in paths}
+
+
+def restart_with_corrupt_index(cluster, node_id):
+    """Returns once the store has moved its files to a directory damaged-*."""
+    cluster.stop_node(node_id)
+    for path in cluster.get_data_directory(node_id).glob("takes-*/index/MANIFEST-*"):
+        flip_bit(path, 20)
+    cluster.start_node(node_id)
+    wait_until(lambda: "damaged-" in cluster.nodes[node_id].log_path.read_text(), "the quarantine")
+
+
+def is_erasure_complete(cluster, user_id):
+    return cluster.api.call("DELETE", f"/v1/users/{user_id}")["is_complete"]
 
 
 def test_new_data_directory_is_synced_in_its_parent(sandbox, new_cluster):
@@ -103,12 +119,35 @@ def test_quarantined_files_are_deleted_although_an_earlier_take_lost_chunks(clus
     room.wait_for_take()
     cluster.wait_for_nodes()
 
-    cluster.stop_node("store-2")
-    data_directory = cluster.get_data_directory("store-2")
-    for path in data_directory.glob("takes-*/index/MANIFEST-*"):
-        flip_bit(path, 20)
-    cluster.start_node("store-2")
-    wait_until(lambda: "damaged-" in cluster.nodes["store-2"].log_path.read_text(), "quarantine")
+    restart_with_corrupt_index(cluster, "store-2")
     cluster.wait_for_nodes()
-    assert poll_until(lambda: not list(data_directory.glob("damaged-*")), 40)
-    assert poll_until(lambda: cluster.api.call("DELETE", "/v1/users/bob")["is_complete"])
+    assert poll_until(lambda: is_erasure_complete(cluster, "bob"), 40)
+    assert not list(cluster.get_data_directory("store-2").glob("damaged-*"))
+
+
+@pytest.mark.parametrize("is_peer_down", [False, True], ids=["peers_run", "peer_restarts"])
+def test_erasure_is_complete_only_without_quarantined_audio(cluster, room, is_peer_down):
+    room.record_take("ann")
+    frames = cluster.api.call("GET", f"/v1/takes/{room.take_id}/frames")["frames"]
+    payload = base64.b64decode(frames[0]["payload"])
+
+    def has_audio_on_disk():
+        paths = cluster.sandbox.directory.glob("store-*/**/*.segment")
+        with contextlib.suppress(FileNotFoundError):
+            return any(payload in path.read_bytes() for path in paths)
+        return True
+
+    assert poll_until(has_audio_on_disk)
+    if is_peer_down:
+        cluster.stop_node("store-1")
+    restart_with_corrupt_index(cluster, "store-0")
+    if is_peer_down:
+        cluster.start_node("store-1")
+    cluster.wait_for_nodes()
+    if is_peer_down:
+        # The peer cannot prove that its disk is current, so only an operator deletes the files.
+        assert poll_until(lambda: not is_erasure_complete(cluster, "ann"))
+        (directory,) = cluster.get_data_directory("store-0").glob("damaged-*")
+        shutil.rmtree(directory)
+    assert poll_until(lambda: is_erasure_complete(cluster, "ann"), interval_s=1)
+    assert poll_until(lambda: not has_audio_on_disk())
