@@ -9,7 +9,7 @@ Journal entries still name those scripts; they are in commit 3f11dee7.
 | Port every script | Rejected. Most fixes came with a simulator or unit test, which is deterministic and takes milliseconds. A second, slower copy finds nothing more |
 | Port what only real processes show, and what had no other test | Chosen: filesystems, name servers, a real etcd, terminals, process exit and the runbooks |
 
-Of 390 scripts and workloads, 64 are ported to `tests/regression`, 284 are covered by another test in CI, 33 test a withdrawn promise, and 7 are measurements, now in `tests/load`.
+Of 390 scripts and workloads, 67 are ported to `tests/regression`, 279 are covered by another test in CI, 37 test a withdrawn promise, and 7 are measurements, now in `tests/load`.
 
 **Reliability.** A test asserts an outcome and no duration. Where a script checked that a call returns within its timeout on a slow disk, the test hangs the disk for good, and checks that the call returns.
 Where a script counted lost frames within a second, the test checks that a loss is reported, and the exact count is left to `SpoolTest`.
@@ -24,7 +24,7 @@ A program checked that each named test exists.
 | `client/unmute_while_device_stopped.py` | HANG-1 | Covered by `TakeEndTest.FrameFromBeforeAnUnmuteIsNotRecorded` |
 | `known/unsettled_singer_blocks_take.py` | HANG-1 | Covered by `UnsettledSingerTest.DelaysTheSealOnlyWhileItMayHaveABacklogOfThatTake` |
 | `operator/foreign_disk_replaces_placement_map.py` | HANG-2 | Covered by `ForeignDisk.IsRefusedAndKeepsItsTakes` |
-| `operator/old_placement_map_wins_after_etcd_loss.py` | HANG-2 | Covered by `ClusterRecovery.WaitsForEveryNamedStoreSoOldBackupsHideNoTake` |
+| `operator/old_placement_map_wins_after_etcd_loss.py` | HANG-2 | Withdrawn: a new, lost or restored etcd is handled without a command; the new promise is tested by `ClusterRecovery.WaitsForEveryNamedStoreSoOldBackupsHideNoTake` |
 | `client/closed_log_pipe_kills_app.py` | HANG-3 | Covered by `LibraryLogDeathTest.AClosedPipeDoesNotKillTheApp` |
 | `mixer/hung_control_thread_keeps_room.py` | HANG-3 | Covered by `MixThreadPairTest.HealthExpiresWhileTheControlThreadHangs` |
 | `platform/blocked_log_pipe_stalls_room.py` | HANG-3 | Covered by `LoggingDeathTest.AFullPipeBlocksNeitherLoggingNorTheExit` |
@@ -54,7 +54,7 @@ A program checked that each named test exists.
 | `api/sigint_waits_for_render.py` | HANG-21 | Covered by `RevisionDownloadTest.ARenderingIsCancelledWhenItsQueueIsDestroyed` |
 | `history/etcd_member_cut_after_stalls.py` | HANG-22 | Tool: `measure_etcd_failover_after_stalls.py` |
 | `overload/stop_wave_collapses_on_starved_etcd.py` | HANG-22 | Tool: `measure_stop_wave_on_starved_etcd.py` |
-| `operator/restart_beside_dead_store_exceeds_15_s.py` | HANG-23 | Withdrawn: a restart beside a dead store needs no operator (S14) |
+| `operator/restart_beside_dead_store_exceeds_15_s.py` | HANG-23 | Withdrawn: a restart beside a dead store needs no operator (S14); the new promise is tested by `Trust.RestartBesideADeadStoreWaitsUntilItReturnsOrIsReplaced` |
 | `operator/corrupt_index_block_hangs_store.py` | HANG-24 | Covered by `ThreadedDisk.CorruptIndexIsQuarantinedWithoutAWrite` |
 | `operator/interrupted_rejoin_leaves_learner.py` | HANG-25 | Covered by `RealProcessEtcdRejoinTest.InterruptedRejoinIsRepeatedAtTheNextStart` |
 | `client/slow_sync_blocks_destroy.py` | HANG-26 | Ported to `test_blocked_calls.py::test_destruction_returns_while_syncs_hang`; covered by `ThreadedDiskQueueTest.OneSyncServesAllWritesThatWaitedForASlowOne` |
@@ -63,23 +63,23 @@ A program checked that each named test exists.
 | `history/erasures_stall_indexers.py` | HANG-29 | Tool: `measure_erasures_in_a_full_feed.py` |
 | `operator/replaced_mixer_keeps_idle_rooms.py` | HANG-30 | Covered by `DuplicateIdTest.MixerHandsOverItsRoomsOnceAnotherProcessKeepsItsId` |
 | `operator/moved_stores_unreachable.py` | HANG-31 | Covered by `Placement.StoresThatReturnAtAnUnreachableAddressGetNoGroups` |
-| `operator/rotated_secret_refuses_own_disks.py` | HANG-32 | Covered by `ClusterRecovery.EmptyStoresFormNoClusterWithoutACommand` |
-| `known/duplicate_id_damages_intact_store.py` | HANG-33 | Withdrawn: a restart beside a dead store needs no operator (S14) |
+| `operator/rotated_secret_refuses_own_disks.py` | HANG-32 | Withdrawn: a new, lost or restored etcd is handled without a command |
+| `known/duplicate_id_damages_intact_store.py` | HANG-33 | Withdrawn: a restart beside a dead store needs no operator (S14); the new promise is tested by `Trust.SecondProcessWithTheSameIdCountsAsARestart` |
 | `known/obsolete_mark_damages_rebuilt_store.py` | HANG-34 | Withdrawn: a restart beside a dead store needs no operator (S14) |
 | `store/add_equal_stores_to_full_cluster.py` | HANG-35 | Covered by `Placement.AddedStoresOfEqualSizeLeaveNoGroupWithTwoFullReplicas` |
 | `operator/up_fails_without_last_store.py` | HANG-36 | Covered by `RealProcessUpTest.StartsTheLastStoreWhenItsDirectoryIsLost` |
 | `history/deferred_rooms_wait_beside_idle_mixers.py` | HANG-37 | Covered by `Admission.RoomWithoutSeatsMovesToANewMixerThatHasThem` |
 | `history/partition_defers_singing_rooms.py` | HANG-37 | Covered by `Admission.RoomWithoutSeatsKeepsTheTakeAndSeatOfAMemberWhoTriesToJoin` |
 | `client/thread_limit_aborts_app.py` | HANG-38 | Covered by `DiskQueueTest.DestructionDrainsWhileThreadsAreRefused`, `LibraryLogDeathTest.ARefusedThreadDoesNotAbortTheApp` |
-| `operator/unconfirmed_map_blocks_unrelated_takes.py` | HANG-39 | Withdrawn: a new, lost or restored etcd is handled without a command |
-| `operator/foreign_disk_after_etcd_loss.py` | HANG-40 | Covered by `ClusterRecovery.ForcedRecoveryUndoesAnInitializationByMistake` |
+| `operator/unconfirmed_map_blocks_unrelated_takes.py` | HANG-39 | Withdrawn: a new, lost or restored etcd is handled without a command; the new promise is tested by `ClusterRecovery.OtherGroupsRegainThreeCopiesAfterALossOfEtcdAndTwoStoresOfOneGroup` |
+| `operator/foreign_disk_after_etcd_loss.py` | HANG-40 | Withdrawn: a new, lost or restored etcd is handled without a command |
 | `known/request_gate_stays_closed.py` | HANG-41 | Ported to `test_outdated_stores.py::test_store_answers_after_a_stall_without_etcd_mixers_and_one_peer` |
 | `platform/closed_terminal_aborts_sing.py` | HANG-42 | Ported to `test_command_io_errors.py::test_sing_exits_in_order_when_its_terminal_closes` |
 | `known/stale_mark_damages_restarted_store.py` | HANG-45 | Ported to `test_outdated_stores.py::test_mixer_that_slept_through_a_rebuild_does_not_discredit_the_rebuilt_store` |
 | `api/exit_after_late_dlopen.py` | HANG-47 | Ported to `test_app_exit.py::test_upload_at_exit_after_dlopen` |
 | `api/exit_crashes_app.py` | HANG-47 | Ported to `test_app_exit.py::test_exit_during_an_https_request` |
 | `operator/rebuild_never_ends_while_rooms_sing.py` | HANG-48 | Covered by `Trust.LongRebuildDoesNotKeepUpdatingThePlacementMap`, `Trust.RebuildOfOpenTakesEndsDuringUpdatesOfTheMapThatMoveNoGroup` |
-| `operator/rejoin_beside_old_member.py` | HANG-49 | Ported to `test_etcd_runbooks.py::test_rejoin_finishes_beside_a_member_of_the_lost_etcd` |
+| `operator/rejoin_beside_old_member.py` | HANG-49 | Ported to `test_etcd_runbooks.py::test_rejoin_names_a_member_of_the_lost_etcd_and_finishes_without_it` |
 | `mixer/late_creation_reopens_closed_room.py` | LOSS-1 | Covered by `AdmissionTest.LateCopyOfACreationDoesNotReopenTheRoom` |
 | `platform/closed_room_returns_after_etcd_leader_stall.py` | LOSS-1 | Covered by `AdmissionTest.LateCopyOfACreationDoesNotReopenTheRoom` |
 | `operator/retention_with_wrong_mixer_clock.py` | LOSS-2 | Covered by `Removal.WrongClockOfTheMixerAndTheSealingStoreDoesNotShortenTheRetention` |
@@ -114,9 +114,9 @@ A program checked that each named test exists.
 | `known/seek_lost_with_etcd_and_mixers.py` | LOSS-15 | Covered by `UploadPermissionTest.TakeThatTheStoresRecoveredAcceptsASegmentThatTheyMissed` |
 | `privacy/frames_refused_after_33_joins.py` | LOSS-16 | Covered by `RoomLimitTest.EveryAdmittedRunCanDeclareAndUnmute` |
 | `known/kill_with_full_spool_disk.py` | LOSS-17 | Ported to `test_spool_recovery.py::test_kill_with_one_full_filesystem_loses_nothing` |
-| `known/kill_with_hung_disk_and_full_memory.py` | LOSS-17 | Ported to `test_spool_recovery.py::test_kill_without_any_usable_filesystem_counts_the_lost_frames` |
-| `known/kill_without_any_space.py` | LOSS-17 | Ported to `test_spool_recovery.py::test_kill_without_any_usable_filesystem_counts_the_lost_frames` |
-| `known/kill_without_inodes.py` | LOSS-17 | Ported to `test_spool_recovery.py::test_kill_without_any_usable_filesystem_counts_the_lost_frames` |
+| `known/kill_with_hung_disk_and_full_memory.py` | LOSS-17 | Ported to `test_spool_recovery.py::test_kill_without_any_usable_filesystem_reports_an_unknown_end` (the outcome has changed: the upload reports an unknown end, and no count) |
+| `known/kill_without_any_space.py` | LOSS-17 | Ported to `test_spool_recovery.py::test_kill_without_any_usable_filesystem_reports_an_unknown_end` (the outcome has changed: the upload reports an unknown end, and no count) |
+| `known/kill_without_inodes.py` | LOSS-17 | Ported to `test_spool_recovery.py::test_kill_without_any_usable_filesystem_reports_an_unknown_end` (the outcome has changed: the upload reports an unknown end, and no count) |
 | `client/sync_errors_make_spool_unreadable.py` | LOSS-20 | Covered by `SpoolTest.FailedSyncsDoNotGrowTheLog` |
 | `client/upload_keeps_to_wrong_clock_coordinator.py` | LOSS-21 | Covered by `CoordinatorPoolTest.RetryLeavesACoordinatorWhoseRefusalCanBeItsOwn` |
 | `client/upload_expired_by_one_machine_clock.py` | LOSS-22 | Covered by `UploadPermissionTest.WrongClocksThatDatedTheRoomDoNotEndTheUploadPeriod` |
@@ -160,8 +160,8 @@ A program checked that each named test exists.
 | `mixer/last_mixer_admits_without_standby.py` | MISS-5 | Covered by `Admission.LastMixerAdmitsRoomsOnlyOnceTheOthersAreRetired` |
 | `overload/tunnels_overload_admitted_mixer.py` | MISS-6 | Tool: `measure_tunnel_overload.py` |
 | `known/any_profile_voices_silent.py` | MISS-7 | Covered by `FallbackLimitTest.LimitFollowsTheUnusedSeatCount` |
-| `known/predictive_voices_silent_after_failover.py` | MISS-7 | Left in tests/repro: not ported |
-| `known/high_latency_singer_misses_start.py` | MISS-11 | Left in tests/repro: not ported |
+| `known/predictive_voices_silent_after_failover.py` | MISS-7 | Covered by `MixRoomTest.FullThreadMixesAnOffProfileFrameOnlyIfTheRoomPaysForIt`, `FallbackLimitTest.LimitFollowsTheUnusedSeatCount` (the script still fails: a sender outside the room's codec profile is mixed only in unused time, which is now a documented limit) |
+| `known/high_latency_singer_misses_start.py` | MISS-11 | Covered by `OutageTest.StemIsIncompleteIfTheDeviceLatencyHidTheStartOfASegment` (now a limit that the app is told of) |
 | `overload/xdp_ring_overflows_in_tolerated_stall.py` | MISS-12 | Tool: `measure_xdp_ring_overflow.py` |
 | `overload/control_thread_starved_at_stop_wave.py` | MISS-13 | Tool: `measure_starved_control_thread.py` |
 | `mixer/gain_slider_starves_other_members.py` | MISS-14 | Covered by `CommandRulesTest.QuietMembersAllSendAtOnceBesideAFlood` |
@@ -202,7 +202,7 @@ A program checked that each named test exists.
 | `history/slow_etcd_cut_in_large_cluster.py` | MISS-48 | Covered by `SlowExpectedFailureTest.Miss48PrimaryCutFromEtcdInALargeCluster` |
 | `operator/corrupt_index_ends_drain.py` | MISS-49 | Covered by `Placement.QuarantineDoesNotEndADrain` |
 | `history/standby_stays_in_primary_rack.py` | MISS-50 | Covered by `Admission.StandbysLeaveTheRackOfANewPrimary` |
-| `mixer/muted_singer_on_slow_uplink.py` | MISS-51 | Covered by `MixRoomTest.SavesTheSecondAfterAMuteThatTheClientHasNotHeardOf` |
+| `mixer/muted_singer_on_slow_uplink.py` | MISS-51 | Covered by `OutageTest.MuteThatArrivesLateSavesNothingPastTheSkewAndIsNoLoss`, `MixRoomTest.RefusesFramesPastTheSkewOfAMuteAndPastTheSongsEnd` (on a fast uplink) |
 | `history/cursor_conflict_while_indexer_paused.py` | MISS-52 | Ported to `test_event_feed.py::test_cursor_returns_every_event_after` |
 | `api/streamed_files_refused.py` | MISS-53 | Covered by `AudioFileTest.ReadsFilesThatSoxWroteToAPipe`, `AudioFormatTest.IsWholeAndAlignedLikeWav` (format StreamedRf64) |
 | `client/expired_missed_take_stays_in_spool.py` | MISS-58 | Covered by `SpoolTest.GivesUpAMissedTakeAfterTheUploadPeriodOfItsRun` |
@@ -241,20 +241,20 @@ A program checked that each named test exists.
 | `privacy/erased_id_in_cut_off_feed.py` | SEC-3 | Covered by `ErasureTest.IndexerThatIsCutFromEtcdDoesNotServeTheId` |
 | `privacy/forged_hellos_lock_out_room.py` | SEC-4 | Covered by `MixThreadPairTest.HellosOfOtherSendersDoNotLockOutAMember` |
 | `known/mute_after_seal_ignored.py` | SEC-5 | Covered by `UploadPermissionTest.MuteAndUnmuteAfterTheSealApplyAtOnceAndOutlastTheRoom` |
-| `known/muted_frames_saved_under_unknown_segment.py` | SEC-6 | Covered by `MixRoomTest.SavesADeclarationButNoFutureOrMutedPosition`, `CaptureWindowsTest.PermitExcludesEveryMutedPeriodExceptItsSkew` |
-| `privacy/muted_audio_saved_after_unmute.py` | SEC-6 | Covered by `MixRoomTest.SavesADeclarationButNoFutureOrMutedPosition`, `CaptureWindowsTest.PermitExcludesEveryMutedPeriodExceptItsSkew` |
-| `known/audio_saved_just_after_mute.py` | SEC-7 | Covered by `MixRoomTest.SavesADeclarationButNoFutureOrMutedPosition`, `OutageTest.SingerWhoIsMutedWhileOfflineAddsNothingAfterTheMute` |
+| `known/muted_frames_saved_under_unknown_segment.py` | SEC-6 | Covered by `MixRoomTest.SavesADeclarationButNoFutureOrUnpermittedPosition`, `CaptureWindowsTest.PermitExcludesEveryMutedPeriodExceptItsSkew` |
+| `privacy/muted_audio_saved_after_unmute.py` | SEC-6 | Covered by `MixRoomTest.SavesADeclarationButNoFutureOrUnpermittedPosition`, `CaptureWindowsTest.PermitExcludesEveryMutedPeriodExceptItsSkew` |
+| `known/audio_saved_just_after_mute.py` | SEC-7 | Covered by `OutageTest.MuteThatArrivesLateSavesNothingPastTheSkewAndIsNoLoss`, `OutageTest.SingerWhoIsMutedWhileOfflineAddsNothingAfterTheMute` |
 | `privacy/upload_ahead_outlasts_removal.py` | SEC-7 | Covered by `UploadPermissionTest.FramesUploadedAheadDoNotOutlastARemoval` |
 | `client/muted_speech_leaks.py` | SEC-8 | Covered by `DeviceTest.SoundThatReachedAMutedMicrophoneIsNotSentAfterTheUnmute` |
 | `known/mute_lost_with_etcd_and_mixers.py` | SEC-9 | Covered by `UploadPermissionTest.AcknowledgedMuteOutlivesEtcdTheMixersAndAPowerLossOfTheStores` |
 | `privacy/listener_epochs_disrupt_mix.py` | SEC-10 | Covered by `MixThreadPairTest.EpochThatALiveMixerHasNotIssuedIsIgnored` |
 | `privacy/listener_handovers_stall_take.py` | SEC-10 | Covered by `MixThreadPairTest.HealthReportMovesTheRoomOnlyIfThePrimaryConfirmsIt`, `UnsettledSingerTest.FrequentHandoversDoNotPreventTheSeal` |
 | `privacy/closed_room_admits_new_user.py` | SEC-11 | Covered by `InstanceTest.ClosedRoomAdmitsOnlyAnInstanceThatTimedOut` |
-| `known/erased_audio_left_in_damaged_directory.py` | SEC-12 | Covered by `Removal.RestartKeepsQuarantinedFilesOnlyBeforeTheComparisonWithVerifiedPeers` |
+| `known/erased_audio_left_in_damaged_directory.py` | SEC-12 | Ported to `test_store_faults.py::test_erasure_is_complete_only_without_quarantined_audio` (the outcome has changed: after a peer's restart the directory stays, and erasures say so) |
 | `known/erased_user_hash_left_on_stores.py` | SEC-12 | Covered by `ThreadedDisk.HashOfAnErasedOrDeletedUserLeavesEveryFile` |
 | `known/restart_in_rebuild_keeps_damaged_directory.py` | SEC-12 | Covered by `Removal.RestartKeepsQuarantinedFilesOnlyBeforeTheComparisonWithVerifiedPeers` |
 | `operator/old_lost_chunk_keeps_damaged_directory.py` | SEC-12 | Ported to `test_store_faults.py::test_quarantined_files_are_deleted_although_an_earlier_take_lost_chunks` |
-| `operator/restart_beside_unverified_peer_keeps_damaged_directory.py` | SEC-12 | Covered by `Removal.RestartKeepsQuarantinedFilesOnlyBeforeTheComparisonWithVerifiedPeers` |
+| `operator/restart_beside_unverified_peer_keeps_damaged_directory.py` | SEC-12 | Ported to `test_store_faults.py::test_erasure_is_complete_only_without_quarantined_audio` (the same changed outcome) |
 | `operator/upgrade_keeps_plain_user_ids.py` | SEC-13 | Withdrawn: needs a program of f00763d or 0.1.0 |
 | `operator/lost_index_files_not_quarantined.py` | SEC-16 | Covered by `ThreadedDisk.IndexWithoutItsCurrentFileIsQuarantined` |
 | `operator/rollback_undoes_removal.py` | SEC-17 | Withdrawn: needs a program of f00763d or 0.1.0 |
@@ -270,16 +270,16 @@ A program checked that each named test exists.
 | `known/revision_changes_after_etcd_loss.py` | WRONG-3 | Covered by `EtcdLoss.RevisionThatWonBeforeTheLossKeepsItsContent` |
 | `operator/restore_over_existing_files_undetected.py` | WRONG-4 | Covered by `ThreadedDisk.BackupUnpackedOverNewerFilesOpensAsThatBackup` |
 | `operator/accepted_loss_gives_up_last_replica.py` | WRONG-5 | Covered by `Trust.StoresThatAcceptALossWaitForTheLastReplica` |
-| `operator/empty_stores_create_map_after_etcd_loss.py` | WRONG-6 | Withdrawn: a new, lost or restored etcd is handled without a command |
-| `operator/marker_lost_at_secret_rotation.py` | WRONG-6 | Withdrawn: a new, lost or restored etcd is handled without a command |
-| `operator/missed_mounts_form_new_cluster.py` | WRONG-6 | Withdrawn: a new, lost or restored etcd is handled without a command |
-| `operator/new_machines_form_new_cluster.py` | WRONG-6 | Withdrawn: a new, lost or restored etcd is handled without a command |
+| `operator/empty_stores_create_map_after_etcd_loss.py` | WRONG-6 | Withdrawn: a new, lost or restored etcd is handled without a command; the new promise is tested by `ClusterRecovery.EmptyStoresFormNoClusterWithoutACommand` |
+| `operator/marker_lost_at_secret_rotation.py` | WRONG-6 | Withdrawn: a new, lost or restored etcd is handled without a command; the new promise is tested by `ClusterRecovery.EmptyStoresFormNoClusterWithoutACommand` |
+| `operator/missed_mounts_form_new_cluster.py` | WRONG-6 | Withdrawn: a new, lost or restored etcd is handled without a command; the new promise is tested by `ClusterRecovery.EmptyStoresFormNoClusterWithoutACommand` |
+| `operator/new_machines_form_new_cluster.py` | WRONG-6 | Withdrawn: a new, lost or restored etcd is handled without a command; the new promise is tested by `ClusterRecovery.EmptyStoresFormNoClusterWithoutACommand` |
 | `client/spool_read_error.py` | WRONG-7 | Ported to `test_spool_recovery.py::test_upload_command_fails_on_a_read_error_and_the_next_one_completes` |
 | `client/spool_tail_damage.py` | WRONG-8 | Ported to `test_spool_recovery.py::test_damage_to_the_end_of_the_log_is_reported` |
-| `client/full_shared_memory_gives_false_loss.py` | WRONG-9 | Ported to `test_spool_recovery.py::test_kill_with_one_full_filesystem_loses_nothing` |
+| `client/full_shared_memory_gives_false_loss.py` | WRONG-9 | Ported to `test_spool_recovery.py::test_kill_with_one_full_filesystem_loses_nothing` (the outcome has changed: no frame is lost, but the stem stays incomplete) |
 | `client/read_only_disk_gives_false_loss.py` | WRONG-9 | Ported to `test_spool_recovery.py::test_files_that_cannot_be_removed_cause_no_false_loss`; covered by `ThreadedSpoolDirectoryTest.KeepsTheVolatileCopyUntilTheDiskCopyIsRemoved` |
 | `known/failed_spool_disk_gives_complete_stem.py` | WRONG-9 | Ported to `test_spool_recovery.py::test_kill_with_a_hung_disk_loses_nothing`; covered by `SpoolTest.AKillAfterFailedWritesIsAnErrorAndDeclaresNothing` |
-| `known/kill_and_reboot_reports_loss.py` | WRONG-9 | Ported to `test_spool_recovery.py::test_kill_and_orderly_reboot_lose_nothing`, `test_spool_recovery.py::test_kill_with_a_hung_disk_and_a_reboot_reports_the_loss` |
+| `known/kill_and_reboot_reports_loss.py` | WRONG-9 | Ported to `test_spool_recovery.py::test_kill_and_orderly_reboot_lose_nothing_and_leave_the_end_unknown`, `test_spool_recovery.py::test_kill_with_a_hung_disk_and_a_reboot_reports_an_unknown_end` (the same changed outcome) |
 | `known/power_loss_gives_short_complete_stem.py` | WRONG-9 | Covered by `SpoolTest.APowerLossDuringATakeIsAnErrorAndDeclaresNothing` |
 | `client/disk_full_before_take.py` | WRONG-10 | Covered by `SpoolTest.AKillWithAFullOrHungDiskLosesNothing`, `SpoolTest.ARebootAfterATakeOnAFullDiskIsAnError` |
 | `operator/upgrade_marks_short_stem_complete.py` | WRONG-11 | Covered by `InstanceTest.UnconfirmedRunOfTheFirstReleaseStaysUndeclared` |
@@ -332,7 +332,7 @@ A program checked that each named test exists.
 | `mixer/take_and_room_limits.py` | WRONG-37 | Covered by `RoomLimitTest.EveryAdmittedRunCanDeclareAndUnmute`, `RoomLimitTest.SingerLimitCountsOnlySingers`, `RoomLimitTest.RemovedUserCanBeRemovedAgainAtTheLimit`; ported to `test_song_end.py::test_nothing_past_the_end_is_saved_after_a_seek_to_the_last_frames` |
 | `privacy/repeated_removal_refused_at_limit.py` | WRONG-37 | Covered by `RoomLimitTest.RemovedUserCanBeRemovedAgainAtTheLimit` |
 | `privacy/singer_limit_misapplied.py` | WRONG-37 | Covered by `RoomLimitTest.SingerLimitCountsOnlySingers` |
-| `operator/status_forgets_after_etcd_loss.py` | WRONG-38 | Covered by `StatusTest.CountAndDeadNodesBelongToOneIncarnation` |
+| `operator/status_forgets_after_etcd_loss.py` | WRONG-38 | Withdrawn: a new, lost or restored etcd is handled without a command; the new promise is tested by `StatusTest.CountAndDeadNodesBelongToOneIncarnation` |
 | `operator/status_stale_with_slow_etcd.py` | WRONG-38 | Covered by `StatusTest.IsStaleWhileTheStoresStatesCannotBeRead` |
 | `store/failed_store_shown_as_drained.py` | WRONG-38 | Ported to `test_store_faults.py::test_store_with_failing_writes_is_not_shown_as_drained` |
 | `operator/status_hides_full_etcd.py` | WRONG-39 | Ported to `test_stalled_etcd.py::test_status_names_etcd_while_its_quota_is_exceeded` |
@@ -346,7 +346,7 @@ A program checked that each named test exists.
 | `client/ended_before_missed_take_is_declared.py` | WRONG-50 | Covered by `OutageTest.SingerWhoIsOfflineForAWholeTakeAndTheClosingDeclaresIt` |
 | `api/video_backing_late.py` | WRONG-51 | Covered by `AudioFileTest.AVideosReorderDelayShiftsNothing` |
 | `history/isolated_machine_serves_old_room.py` | WRONG-52 | Covered by `RoomRouterTest.StatusOfAReplacedPrimaryIsNotShown` |
-| `mixer/online_mute_abandons_frames.py` | WRONG-53 | Covered by `MixRoomTest.SavesTheSecondAfterAMuteThatTheClientHasNotHeardOf` |
+| `mixer/online_mute_abandons_frames.py` | WRONG-53 | Covered by `OutageTest.MuteThatArrivesLateSavesNothingPastTheSkewAndIsNoLoss` |
 | `mixer/reused_id_acknowledged.py` | WRONG-54 | Covered by `CommandHistoryTest.OldIdOfACommandForAnotherUserIsAConflict` |
 | `known/data_loss_as_former_replica_returns.py` | WRONG-55 | Covered by `LastCopy.ReadThatIsInProgressWhenAFormerReplicaReturnsReportsNoLoss` |
 | `mixer/continued_take_has_no_holes.py` | WRONG-56 | Covered by `RecordTest.RelaunchedAppThatSavesFramesContinuesARecoveredTake` |
@@ -360,7 +360,7 @@ A program checked that each named test exists.
 | `api/remuxed_video_backing_late.py` | WRONG-63 | Covered by `AudioTimelineTest.AFragmentedVideoIsAlignedAtEveryAudioPacketLength` |
 | `api/late_video_drops_audio_gap.py` | WRONG-64 | Covered by `AudioTimelineTest.ALateFirstPictureShiftsNothing` |
 | `api/incomplete_backing_accepted.py` | WRONG-65 | Covered by `AudioFileTest.RefusesATruncatedMp4WithALateTrack`, `AudioFileTest.OtherBytesMayFollowOnlyTheEndOfAnOggStream` |
-| `history/creation_retry_without_etcd.py` | WRONG-69 | Covered by `AdmissionTest.WithoutEtcdOnlyANewKeyIsRefused` |
+| `history/creation_retry_without_etcd.py` | WRONG-69 | Covered by `AdmissionTest.WithoutEtcdOnlyARequestWithoutAKeyIsRefused` |
 | `client/kill_during_join_never_declared.py` | WRONG-70 | Covered by `OutageTest.RunThatIsKilledAtAnyTimeOfItsJoinIsDeclared` |
 | `store/foreign_disk_at_same_address_joins.py` | WRONG-71 | Covered by `ForeignDisk.WithTheSameAddressesIsRefused` |
 | `history/former_primary_keeps_singer.py` | WRONG-72 | Covered by `SingingRoom.MembersLeaveAReplacedPrimaryThatRegainsEtcd` |
@@ -372,13 +372,13 @@ A program checked that each named test exists.
 | `api/itunes_cover_backing_late.py` | WRONG-79 | Covered by `AudioTimelineTest.TheDelayInAnItunesTagIsRemovedBesideOtherStreams` |
 | `known/rebuilt_store_ignores_replacement.py` | WRONG-81 | Ported to `test_outdated_stores.py::test_frozen_store_that_was_replaced_hides_no_write_when_it_resumes` |
 | `history/erased_user_returns_after_restore.py` | WRONG-82 | Withdrawn: a new, lost or restored etcd is handled without a command |
-| `history/restore_closes_singing_room.py` | WRONG-82 | Withdrawn: a new, lost or restored etcd is handled without a command |
+| `history/restore_closes_singing_room.py` | WRONG-82 | Withdrawn: a new, lost or restored etcd is handled without a command; the new promise is tested by `RestoredEtcdTest.SongGoesOnThroughAFailoverUntilTheRecoveryAndLosesNoFrame` |
 | `history/restored_idle_room_blocks_erasures.py` | WRONG-82 | Withdrawn: a new, lost or restored etcd is handled without a command |
-| `history/unnoticed_restore_repeats_take_id.py` | WRONG-82 | Withdrawn: a new, lost or restored etcd is handled without a command |
-| `operator/restored_etcd_reopens_room.py` | WRONG-82 | Withdrawn: a new, lost or restored etcd is handled without a command |
+| `history/unnoticed_restore_repeats_take_id.py` | WRONG-82 | Withdrawn: a new, lost or restored etcd is handled without a command; the new promise is tested by `RestoredEtcdTest.BackupThatTheStoresCannotTellFromEtcdRepeatsNoTakeId` |
+| `operator/restored_etcd_reopens_room.py` | WRONG-82 | Withdrawn: a new, lost or restored etcd is handled without a command; the new promise is tested by `EtcdGuardTest.NodeThatNoticesABackupStopsTheOthersUntilTheRecovery` |
 | `client/catch_up_reported_as_wrong_rate.py` | WRONG-83 | Covered by `SampleRateMonitorTest.IgnoresAGradualCatchUpAfterAStall` |
 | `client/initial_backlog_reported_as_wrong_rate.py` | WRONG-83 | Covered by `SampleRateMonitorTest.IgnoresABacklogAtTheFirstCallback` |
-| `client/timer_driven_card_not_reported.py` | WRONG-83 | Covered by `SampleRateMonitorTest.ExpectedFailureWrong83FastDeviceWhoseCallbacksFollowATimer` |
+| `client/timer_driven_card_not_reported.py` | WRONG-83 | Covered by `SampleRateMonitorTest.SlipOfATimerDrivenDeviceIsExactToOneBlock`, `RealProcessLibraryTest.ReportsTheSlipOfADeviceThatRunsAhead` (now a limit that the app is told of) |
 | `history/backing_position_after_stall.py` | WRONG-84 | Covered by `BackingPositionTest.ASilentBlockHoldsThePositionOnlyDuringTheSong` |
 | `client/mkvmerge_subtitles_shift_audio.py` | WRONG-86 | Ported to `test_mkvmerge_copies.py::test_copy_is_mixed_at_its_song_position` |
 | `known/deleted_take_returns_to_saving.py` | WRONG-87 | Covered by `TakeApiTest.DeletedTakeIsNotFoundWhileItsRoomRecordListsIt` |
@@ -393,14 +393,14 @@ A program checked that each named test exists.
 | `history/removal_undone_after_read.py` | WRONG-97 | Covered by `Removal.ChangeOnOneReplicaStaysOnceAReadHasShownIt` |
 | `client/mkvmerge_copy_of_adts_early.py` | WRONG-98 | Ported to `test_mkvmerge_copies.py::test_copy_is_mixed_at_its_song_position` |
 | `history/erased_user_returns_with_detached_events.py` | WRONG-99 | Covered by `StoredEventsTest.ErasureRemovesOnlyThatUserIdFromEtcdAndFromEveryFeed`, `StoredEventsTest.RandomFaultsLoseNoEventAndRestoreNoErasedUser` |
-| `history/rewound_room_refuses_spooled_frames.py` | WRONG-101 | Covered by `WallClockTest.InterruptedTakePermitsEveryFrameOfARunThatIsThenReplaced` |
-| `history/wrong_mixer_clock_moves_recovered_room.py` | WRONG-101 | Covered by `RecoveredClockTest.NoSetOfWrongWallClocksMovesAMembersClock` |
+| `history/rewound_room_refuses_spooled_frames.py` | WRONG-101 | Covered by `WallClockTest.InterruptedTakePermitsEveryFrameOfARunThatIsThenReplaced`, `RecoveredClockTest.WallClocksAloneNeverContinueASongNorSetTheClockBack` |
+| `history/wrong_mixer_clock_moves_recovered_room.py` | WRONG-101 | Covered by `RecoveredClockTest.NoSetOfWrongWallClocksMovesAMembersClock`, `RecoveredClockTest.WallClocksAloneNeverContinueASongNorSetTheClockBack` |
 | `history/wrong_id_damages_intact_disk.py` | WRONG-102 | Withdrawn: a restart beside a dead store needs no operator (S14) |
 | `operator/peer_backup_undetected.py` | WRONG-102 | Ported to `test_outdated_stores.py::test_restored_backup_hides_no_write` |
 | `client/expired_ticket_never_ends_session.py` | WRONG-103 | Covered by `CoordinatorPoolTest.OneCoordinatorAloneDoesNotRejectATicket` |
 | `client/join_refused_by_one_coordinator_clock.py` | WRONG-103 | Covered by `CoordinatorPoolTest.OneCoordinatorAloneDoesNotRejectATicket` |
 | `api/open_take_frames_not_found.py` | WRONG-104 | Covered by `TakeApiTest.OneSingersFramesTellAnOpenTakeFromAnUnknownOne` |
-| `history/stale_peer_clocks_date_room.py` | WRONG-108 | Covered by `RecoveredClockTest.NoSetOfWrongWallClocksMovesAMembersClock` |
+| `history/stale_peer_clocks_date_room.py` | WRONG-108 | Ported to `test_wall_clock.py::test_take_is_dated_by_the_clock_after_a_step`; covered by `RecoveredClockTest.NoSetOfWrongWallClocksMovesAMembersClock` |
 | `blocked_udp.py` | - | Ported to `test_network_faults.py::test_singer_without_udp_records_a_complete_take_through_a_tunnel` |
 | `click_at_mute.py` | - | Covered by `DeviceTest.MutingAndUnmutingTheMicrophoneFollowARamp`, `MixEngineTest.UnmutingAndGainChangesFollowARamp` |
 | `gap_limit_exemption.toml` | - | Covered by `PlantedBug.HarmlessFaultOnEveryMixerLeavesTheGapLimitInForce` |
