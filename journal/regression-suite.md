@@ -1,22 +1,53 @@
 # The reproduction scripts became a regression suite
 
-**Problem.** `tests/repro` had 419 files and 31,000 lines: one script per tester and bug, on seven copied cluster helpers. CI ran only the 10 of open bugs.
-Journal entries still name those scripts; they are in commit 3f11dee7.
+**Problem.** `tests/repro` had 419 files and 31,000 lines: one script per tester and bug, on helpers that were copied from each other. CI ran only the 10 scripts of open bugs.
+Other journal entries still name those scripts; they are in commit 3f11dee7.
 
 | Option | Outcome |
 |---|---|
-| Run the scripts in CI as they were | Rejected. Several wait 5 to 11 minutes for a real timeout, and most assert a latency or sleep for a fixed time, which fails on a loaded machine |
-| Port every script | Rejected. Most fixes came with a simulator or unit test, which is deterministic and takes milliseconds. A second, slower copy finds nothing more |
-| Port what only real processes show, and what had no other test | Chosen: filesystems, name servers, a real etcd, terminals, process exit and the runbooks |
+| Run the scripts in CI as they were | Rejected. Several wait 5 to 11 minutes for a real timeout, and many assert a latency or sleep for a fixed time, which fails on a loaded machine |
+| Port every script | Rejected. Most fixes came with a simulator or unit test, which is deterministic and fast |
+| Port what only real processes show, what had no other test, and the worst scenarios of the redesigned parts | Chosen: filesystems, name servers, a real etcd, terminals, process exit, the runbooks, outdated stores and partitioned primaries |
 
-Of 390 scripts and workloads, 67 are ported to `tests/regression`, 279 are covered by another test in CI, 37 test a withdrawn promise, and 7 are measurements, now in `tests/load`.
+Of 390 scripts and workloads, 67 are ported to `tests/regression`, 278 are covered by another test in CI, 37 test a withdrawn promise, and 8 are measurements, now in `tests/load`.
+The other 29 files were helpers, the runner, its list and the history recorder and checker, which are in `tests/load` too.
 
-**Reliability.** A test asserts an outcome and no duration. Where a script checked that a call returns within its timeout on a slow disk, the test hangs the disk for good, and checks that the call returns.
-Where a script counted lost frames within a second, the test checks that a loss is reported, and the exact count is left to `SpoolTest`.
+## Reliability
+
+A test asserts an outcome and no duration. Where a script checked that a call returns within its timeout on a slow disk, the test hangs the disk for good, and checks that the call returns.
 Data is on a tmpfs, because syncs on a shared disk can start elections in etcd. A small tmpfs and a preloaded library replace the ext4 images and `fsfreeze`, which need loop devices that all tests would share.
 
-**What "covered by" means.** The named test fails if that bug returns, according to the bug's journal entry or to a reading of the test. It can be a unit test of the faulty rule, and need not repeat the script's scenario.
-A program checked that each named test exists.
+Measured on 4 cores of a machine with a load average of 60 to 95: the 72 tests take 167 s with 16 workers. One failure came from a test: it killed a shell, and started etcd before the shell's etcd had closed its port.
+
+## Do the ported tests still find their bugs?
+
+The suite was run on commit f00763d, which precedes most fixes. That was worth its cost, because six first drafts passed there:
+
+| First draft | Why it passed | Now |
+|---|---|---|
+| FLAC export on a full disk | The take was longer than its audio, so the last block was small | A song of 213 frames |
+| Upload from a full disk | A tmpfs needs no block for a directory | No inode is free either |
+| Stalled or paused etcd | It polled until the answer was current, and paused only the leader | The first answer counts, and each member is paused |
+| Seek to the song's end | The overrun does not show in every take | Eight takes |
+| Backup unpacked over newer files; coordinator restarted during a stall | Not found | Deleted; the table names other tests |
+
+The first four rows then failed there. Not shown to fail: the runbook tests, which were not run there, and the tests of bugs that were fixed before f00763d or introduced after it
+(blocked UDP, the corrupt index log, HANG-41, HANG-45, WRONG-86, WRONG-89, WRONG-102, WRONG-108, the export's exit status, the client after a short upload, three cases of WRONG-9, and the quarantine).
+Three cases of the feed and partition tests pass there too, and their other cases fail.
+
+## Outcomes that the redesigns changed
+
+28 scripts of redesigned parts were also run on the new code before they were deleted. Two bugs had returned, which no simulator test showed:
+
+- **MISS-51.** After a late mute, a backlog on a slow uplink drains at 5 frames a second instead of 17, because the refused frames move it to HTTP.
+- **SEC-12.** If a peer restarts while a store begins its rebuild, `damaged-*` now stays until an operator deletes it. That is deliberate, and erasures report it.
+
+WRONG-9 and LOSS-17 changed deliberately too; their rows say how. The script of HANG-8 no longer runs, because it sends commands that now need two stores.
+
+## Every script
+
+"Covered by" names a test that fails if the bug returns, according to the bug's journal entry or, where that names none or the test was replaced, to a reading of the test.
+It can be a unit test of the faulty rule, and need not repeat the script's scenario. A program checked that each named test exists.
 
 | Script | Bug | Now |
 |---|---|---|
@@ -140,7 +171,7 @@ A program checked that each named test exists.
 | `history/feed_lost_after_cut_under_load.py` | LOSS-35 | Covered by `EventFeedTest.CommandsDuringALongCutOfAllCoordinatorsFromEtcdKeepTheirEvents` |
 | `client/checkpoints_fill_spool_on_slow_disk.py` | LOSS-36 | Covered by `SpoolTest.CheckpointsOnASlowDiskLeaveTheSpaceToTheFrames` |
 | `client/checkpoints_fill_spool_under_noise_gate.py` | LOSS-36 | Covered by `SpoolTest.TheCheckpointsOfATakeWithManyGapsLeaveTheSpaceToItsFrames` |
-| `operator/damaged_directory_deleted_with_last_copy.py` | LOSS-37 | Covered by `Removal.QuarantinedFilesAreKeptIfNoPeerHasAnIntactCopyOfAnUnsealedChunk` |
+| `operator/damaged_directory_deleted_with_last_copy.py` | LOSS-37 | Covered by `Removal.QuarantinedFilesAreKeptOnlyIfAChunkWasLostAfterTheQuarantine` |
 | `history/lease_survives_new_placement.py` | LOSS-38 | Covered by `SaveQuorumTest.TheSideWithTwoStoresSavesOrEndsTheCapture`, `SaveFenceTest.StoreThatMissesTheFenceGetsNoMutedFrame` (with one or two mixers cut off, not three; the lease that counted mixers is gone) |
 | `history/lease_beside_previous_successor.py` | LOSS-39 | Withdrawn: needs a program of f00763d or 0.1.0 |
 | `history/lease_renewed_by_other_rooms_heartbeats.py` | LOSS-40 | Withdrawn: needs a program of f00763d or 0.1.0 |
@@ -202,7 +233,7 @@ A program checked that each named test exists.
 | `history/slow_etcd_cut_in_large_cluster.py` | MISS-48 | Covered by `SlowExpectedFailureTest.Miss48PrimaryCutFromEtcdInALargeCluster` |
 | `operator/corrupt_index_ends_drain.py` | MISS-49 | Covered by `Placement.QuarantineDoesNotEndADrain` |
 | `history/standby_stays_in_primary_rack.py` | MISS-50 | Covered by `Admission.StandbysLeaveTheRackOfANewPrimary` |
-| `mixer/muted_singer_on_slow_uplink.py` | MISS-51 | Covered by `OutageTest.MuteThatArrivesLateSavesNothingPastTheSkewAndIsNoLoss`, `MixRoomTest.RefusesFramesPastTheSkewOfAMuteAndPastTheSongsEnd` (on a fast uplink) |
+| `mixer/muted_singer_on_slow_uplink.py` | MISS-51 | Tool: `measure_backlog_after_late_mute.py` (the bug is back since 6815ff5c) |
 | `history/cursor_conflict_while_indexer_paused.py` | MISS-52 | Ported to `test_event_feed.py::test_cursor_returns_every_event_after` |
 | `api/streamed_files_refused.py` | MISS-53 | Covered by `AudioFileTest.ReadsFilesThatSoxWroteToAPipe`, `AudioFormatTest.IsWholeAndAlignedLikeWav` (format StreamedRf64) |
 | `client/expired_missed_take_stays_in_spool.py` | MISS-58 | Covered by `SpoolTest.GivesUpAMissedTakeAfterTheUploadPeriodOfItsRun` |

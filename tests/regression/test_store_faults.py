@@ -7,6 +7,8 @@ import re
 import shutil
 import signal
 
+import pytest
+
 from support.api import FRAME_RATE, NO_RESPONSE, UploadingSinger, count_frames
 from support.cluster import UNUSED_PORT
 from support.polling import poll_until, wait_until
