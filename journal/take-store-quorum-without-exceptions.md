@@ -63,3 +63,8 @@ verified after 1.75 to 1.79 s (before: 98 s). After a power loss of all three th
 - A store that was verified under an old map, without etcd, counted as verified in groups that only the current map gave it. It now compares itself again.
 - `damaged-*` was deleted after a peer's restart unless a mark revealed a rollback. That was the same guess, and could delete a last copy.
   It is now deleted only after a comparison with peers that were verified throughout.
+
+## Random faults
+
+Simulated, on seeds that had never run: 161 of `LoseNoSavedFrame`, 625 of `LoseNoSavedFrameInLongOutages`, 120 whole-system seeds and 12 with
+`--store-outages`. None failed. The generator no longer loses a store for good just after another has restarted: an operator repairs or replaces it after 40 s.
