@@ -395,7 +395,7 @@ TEST_F(MutatedHistory, FailsTheTakeChecks) {
   EXPECT_TRUE(is_caught(Check::kStoreIsolation, "memory"));
 }
 
-TEST_F(MutatedHistory, TakeMayWaitOnlyForAStoreThatADamagedOneCouldNotCompareWith) {
+TEST_F(MutatedHistory, TakeMayWaitOnlyForAStoreThatARestartedOneCouldNotCompareWith) {
   const auto is_late = [this](const char* first_action, Duration silence_start,
                               Duration silence_end) {
     const auto add_fault = [&](const char* action, const char* node_id, Period period) {
@@ -415,7 +415,10 @@ TEST_F(MutatedHistory, TakeMayWaitOnlyForAStoreThatADamagedOneCouldNotCompareWit
   EXPECT_TRUE(is_late("wipe", 6s, 60s));
   EXPECT_TRUE(is_late("wipe", 9s, 90s));
   EXPECT_TRUE(is_late("wipe", 6s, history::kNever));
-  EXPECT_TRUE(is_late("kill", 6s, 90s));
+  EXPECT_FALSE(is_late("kill", 6s, 90s));
+  EXPECT_TRUE(is_late("kill", 6s, 60s));
+  EXPECT_TRUE(is_late("kill", 9s, 90s));
+  EXPECT_TRUE(is_late("pause", 6s, 90s));
 }
 
 class RevisedTake : public MutatedHistory {

@@ -35,7 +35,8 @@ TEST_P(ClusterSizeTest, MixerCostIsBoundedAndPlacementIsEven) {
   // Peers, stores, coordinators and an etcd member.
   expect_range("connected nodes", get_maximum(&MixerUsage::connected_node_count), 1,
                12 + 3 + 3 + 1);
-  expect_range("watches", get_maximum(&MixerUsage::watch_count), 1, 2);
+  // One of them is of the cluster's record, a single key.
+  expect_range("watches", get_maximum(&MixerUsage::watch_count), 1, 3);
   expect_range("coordinator messages a second", usage.coordinator_messages_per_second, 1, 700);
   expect_range("capacity over seat limit", total.seat_capacity / total.seat_limit, 0.7, 1);
   expect_range("lowest utilization",
