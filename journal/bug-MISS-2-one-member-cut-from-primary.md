@@ -16,7 +16,10 @@ too.
 
 **Tests.** `SingingRoom.OneSingerWhoIsCutFromThePrimaryIsStillHeardAndSaved`.
 
-**Still open.** With equal round trips of 20, 60, 100 and 170 ms, the gap is 180, 300, 420 and 620 ms (simulated;
+**Its limit.** With equal round trips of 20, 60, 100 and 170 ms, the gap is 180, 300, 420 and 620 ms (simulated;
 `SingingRoom.ExpectedFailureMiss2GapOfACutOffSingerWithLongRoundTrips`). The alarm, its confirmation and the request for streams each take a
 round trip. Acting on an unconfirmed alarm would save one, but double the others' uplinks at every stall of one member's downlink. Only
-relaying frames between mixers would meet the limit at 180 ms. Neither was built. A member who reaches only the second standby is not covered.
+relaying frames between mixers would meet the limit at 180 ms.
+
+**Outcome.** The relay of [SEC-10](bug-SEC-10-false-member-reports.md) replaced that fix and its tests. The gap is 260 ms at a round trip of 178 ms (simulated;
+`RelayTest.GapIsWithinTheLimitUpToARoundTripOf180Milliseconds`), also through the second standby. A cut of the downlink alone waits one more round trip, for the alarm's confirmation.

@@ -11,3 +11,5 @@
 **Cost.** False alarms get three quick moves instead of two.
 
 **Tests.** `SingingRoom.FailoversDoNotDelayTheMoveForASingerWhoIsCutFromThePrimary`, `tests/repro/history/cut_after_two_moves.py`.
+
+**Outcome.** Such a singer is now relayed, and no room moves for it (`RelayTest`).

@@ -106,8 +106,11 @@ class MixContentChecker {
     } else if (arrival_time > mix.departure_time + kArrivalMargin) {
       room_.add_cases(Check::kConcealment);
       // The load generator reads the clock after sending, and can be preempted in between.
+      // A standby can relay the frame.
+      const Duration first_arrival_time =
+          std::ranges::min(sung.arrivals, {}, &TickRecords::Arrival::time).time;
       if (is_mixed &&
-          arrival_time - room_.run.schedule_accuracy.max_lateness > mix.departure_time) {
+          first_arrival_time - room_.run.schedule_accuracy.max_lateness > mix.departure_time) {
         room_.add_violation(Check::kConcealment, mix.departure_time, &listener,
                             "the mix of tick {} has seat {}, whose frame had not arrived", mix.tick,
                             seat_index);

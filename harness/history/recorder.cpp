@@ -169,7 +169,7 @@ void ClientRecorder::record_mix(const session::MixFrame& frame, Duration departu
                            .opus_toc = frame.payload.empty() ? uint8_t{0} : frame.payload[0],
                            .mixed_seats = frame.mixed_seats,
                            .concealed_seats = frame.concealed_seats,
-                           .is_repair = frame.is_repair,
+                           .is_repair = frame.is_repair || frame.is_relayed,
                            .is_backup = frame.is_backup,
                            .delivery = delivery,
                            .packet_id = downlink_packet_id_});

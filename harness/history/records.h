@@ -78,7 +78,7 @@ struct MixRecord {
   uint8_t opus_toc = 0;  ///< The payload's first byte, which gives mode, bandwidth and duration.
   uint8_t mixed_seats = 0;
   uint8_t concealed_seats = 0;
-  bool is_repair = false;
+  bool is_repair = false;  ///< A further copy, which is repeated or relayed.
   bool is_backup = false;  ///< `mixer_id` is a standby under the epoch of `epoch_counter`.
   DeliveryStatus delivery = DeliveryStatus::kDelivered;
   PacketId packet_id = 0;

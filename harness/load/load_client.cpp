@@ -198,7 +198,7 @@ void LoadClient::on_mix_frame(const session::MixFrame& frame) {
     recorder_.record_clock_sample(
         mixer_id, get_tick_end(frame.tick) + frame.deadline - frame.earliness, departure_time);
   }
-  if (!clock_sample_) return;
+  if (!clock_sample_ || frame.is_relayed) return;
   recorder_.record_clock_sample(mixer_id, clock_sample_->room_time, departure_time);
   recorder_.record_round_trip(mixer_id, to_run_time(clock_sample_->request_sent),
                               clock_sample_->hold_time, departure_time);

@@ -69,6 +69,8 @@ void append_mixer_metrics(const pb::MixerLoad& load, const ControlStatistics& co
              sum_counter(&ThreadCounters::refused_frames));
   add_metric("shed_frames_total", "Frames that clients were left to resend",
              sum_counter(&ThreadCounters::shed_frames));
+  add_metric("relayed_mixes_total", "Mixes sent through a standby to a member who is cut off",
+             sum_counter(&ThreadCounters::relayed_mixes));
   add_metric("backups_total", "Times that it began to mix a room of another mixer",
              sum_counter(&ThreadCounters::backups));
   add_metric("takeovers_total", "Rooms taken over from a failed primary", load.takeover_count());

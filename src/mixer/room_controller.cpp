@@ -242,6 +242,8 @@ void RoomController::receive_notice(const Notice& notice) {
       return room_.answer_hello(get_state(), notice.source, bytes);
     case Notice::Kind::kRelayedAnnouncements:
       return adopt_announcements(bytes);
+    case Notice::Kind::kRelayedMember:
+      return room_.open_relay_session(get_state(), bytes);
     case Notice::Kind::kEpochChanged:
       refresh_snapshot();
   }

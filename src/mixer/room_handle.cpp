@@ -3,6 +3,7 @@
 #include <cmath>
 
 #include "protocol/room_state.h"
+#include "protocol/wire.h"
 
 namespace cuckoo::mixer {
 
@@ -162,6 +163,22 @@ void RoomHandle::answer_hello(const pb::RoomState& state, const SocketAddress& s
         if (session) thread.swap_session(*room, seat_index, session);
         thread.get_context().socket.send_datagram(source, reply);
       });
+}
+
+void RoomHandle::open_relay_session(const pb::RoomState& state, ByteSpan join_sequence_bytes) {
+  uint32_t join_sequence = 0;
+  protocol::WireReader(join_sequence_bytes).transfer(join_sequence);
+  const auto member = std::ranges::find(state.members(), join_sequence, &pb::Member::join_sequence);
+  if (member == state.members().end()) return;
+  protocol::Key unknown_key;
+  std::ranges::generate(unknown_key, std::ref(context_.environment.random));
+  std::shared_ptr<MemberSession> session = thread_.create_session(unknown_key, {}, unknown_key);
+  if (!session) return;
+  thread_.post_task([room = room_, seat_index = member->seat_index(), join_sequence,
+                     session = std::move(session)](MixThread& thread, Time) mutable {
+    if (room->needs_relay_session(seat_index, join_sequence))
+      thread.swap_session(*room, seat_index, session);
+  });
 }
 
 void RoomHandle::remove_room() {

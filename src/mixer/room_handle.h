@@ -23,6 +23,8 @@ class RoomHandle {
                                      protocol::Health health_as_standby);
   /// Answers an authentic Hello of a member of `state`, which must be the published one.
   void answer_hello(const pb::RoomState& state, const SocketAddress& source, ByteSpan datagram);
+  /// Gives a member of `state` who reaches only a standby a session without a link.
+  void open_relay_session(const pb::RoomState& state, ByteSpan join_sequence_bytes);
   /// Takes the room off its thread. No other function may follow.
   void remove_room();
 

@@ -17,8 +17,6 @@ enum class HealthRank : uint8_t {
   kRefusesRooms = 1,
   kOverloaded = 3,
   kFull = 4,
-  /// From a standby that needs every member's stream, because one member cannot reach the primary.
-  kRequestsStreams = 5,
 };
 
 /// True if the mixer is only overloaded or without etcd, which often ends by itself.

@@ -100,7 +100,7 @@ void transfer_downlink(auto& wire, auto& packet) {
   bool has_path_token = packet.path_token.has_value();
   bool has_announcements = !packet.announcements.empty();
   wire.transfer_flags(has_path_token, has_announcements, packet.is_overloaded, packet.has_lost_etcd,
-                      packet.may_be_replaced);
+                      packet.may_be_replaced, packet.is_relayed);
   if (is_present(has_path_token, packet.path_token)) wire.transfer(*packet.path_token);
   if (has_announcements) wire.transfer_bytes(packet.announcements);
   wire.transfer_count(packet.mix_count, packet.mixes.size());
@@ -162,9 +162,7 @@ ByteSpan write_downlink(MediaHeader header, const DownlinkPacket& packet, Cipher
 std::optional<UplinkPacket> read_uplink(ByteSpan datagram, Cipher& cipher, DatagramBuffer& buffer) {
   CompactReader reader = decrypt_body(PacketType::kUplink, datagram, cipher, buffer);
   std::optional<UplinkPacket> packet(std::in_place);
-  transfer_uplink(reader, *packet);
-  if (!reader.is_valid() || !has_valid_payloads(packet->frames, packet->frame_count))
-    packet.reset();
+  if (!read_body(reader, *packet)) packet.reset();
   return packet;
 }
 
@@ -172,9 +170,26 @@ std::optional<DownlinkPacket> read_downlink(ByteSpan datagram, Cipher& cipher,
                                             DatagramBuffer& buffer) {
   CompactReader reader = decrypt_body(PacketType::kDownlink, datagram, cipher, buffer);
   std::optional<DownlinkPacket> packet(std::in_place);
-  transfer_downlink(reader, *packet);
-  if (!reader.is_valid() || !has_valid_payloads(packet->mixes, packet->mix_count)) packet.reset();
+  if (!read_body(reader, *packet)) packet.reset();
   return packet;
+}
+
+void write_body(const UplinkPacket& packet, CompactWriter& writer) {
+  transfer_uplink(writer, packet);
+}
+
+void write_body(const DownlinkPacket& packet, CompactWriter& writer) {
+  transfer_downlink(writer, packet);
+}
+
+bool read_body(CompactReader& reader, UplinkPacket& packet) {
+  transfer_uplink(reader, packet);
+  return reader.is_valid() && has_valid_payloads(packet.frames, packet.frame_count);
+}
+
+bool read_body(CompactReader& reader, DownlinkPacket& packet) {
+  transfer_downlink(reader, packet);
+  return reader.is_valid() && has_valid_payloads(packet.mixes, packet.mix_count);
 }
 
 bool ReplayWindow::accept_counter(uint32_t counter) {

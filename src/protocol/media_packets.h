@@ -124,6 +124,8 @@ struct DownlinkPacket {
   bool may_be_replaced = false;
   /// The mix thread cannot keep up with its rooms. As a standby, it is to be sent only probes.
   bool is_overloaded = false;
+  /// From a standby: the mixes and `save_progress` are the primary's.
+  bool is_relayed = false;
   uint32_t sequence = 0;
   /// The highest uplink counter received, and how long ago it arrived.
   uint32_t acknowledged_counter = 0;
@@ -151,6 +153,15 @@ ByteSpan write_downlink(MediaHeader header, const DownlinkPacket& packet, Cipher
 std::optional<UplinkPacket> read_uplink(ByteSpan datagram, Cipher& cipher, DatagramBuffer& buffer);
 std::optional<DownlinkPacket> read_downlink(ByteSpan datagram, Cipher& cipher,
                                             DatagramBuffer& buffer);
+
+class CompactReader;
+class CompactWriter;
+
+/// The same without header and encryption. The readers return false for a malformed body.
+void write_body(const UplinkPacket& packet, CompactWriter& writer);
+void write_body(const DownlinkPacket& packet, CompactWriter& writer);
+bool read_body(CompactReader& reader, UplinkPacket& packet);
+bool read_body(CompactReader& reader, DownlinkPacket& packet);
 
 /// Accepts each packet counter once, allowing reordering by up to 63 packets.
 class ReplayWindow {

@@ -19,6 +19,7 @@ enum class PacketType : uint8_t {
   kUplink = 0x23,
   kDownlink = 0x24,
   kHeartbeat = 0x15,
+  kRelay = 0x16,
 };
 
 using DatagramBuffer = std::array<uint8_t, kMaxDatagramBytes>;

@@ -133,6 +133,8 @@ std::set<Stamp> TestSinger::list_acknowledged_stamps() const {
 }
 
 void TestSinger::send_on_path(const Path& path, ByteSpan datagram) {
+  ++sent_datagram_count;
+  if (loss_period != 0 && sent_datagram_count % loss_period == 0) return;
   delay_datagram(datagram, [this, address = path.address](ByteSpan bytes) {
     socket_.send_datagram(address, bytes);
   });
@@ -150,7 +152,8 @@ Future<Result<pb::JoinGrant>> DirectControlChannel::join_room(pb::JoinRequest jo
   *request.mutable_claims() = claims_;
   instance_id_ = join.instance_id();
   *request.mutable_join() = std::move(join);
-  Result<pb::JoinGrant> grant = co_await cluster_.call_primary<pb::JoinGrant>(node_, request);
+  simulator::Node& caller = cluster_.join_caller != nullptr ? *cluster_.join_caller : node_;
+  Result<pb::JoinGrant> grant = co_await cluster_.call_primary<pb::JoinGrant>(caller, request);
   if (grant) member_id_ = grant->member().id();
   if (grant.has_error(ErrorCode::kPermissionDenied)) member_id_ = 0;
   co_return grant;
@@ -188,6 +191,7 @@ void TestSinger::on_clock_sample(const session::ClockSample& sample) {
 }
 
 void TestSinger::on_mix_frame(const session::MixFrame& frame) {
+  ++received_mix_count;
   if (frame.mixed_seats != 0) heard_stamps.emplace(frame.tick, frame.stamp);
 }
 

@@ -75,6 +75,10 @@ class TestSinger final : public session::SessionObserver, private PathSender {
   /// By the protocol::hash_frame() of each recorded frame.
   std::map<uint64_t, Stamp> recorded_hashes;
   std::optional<Status> end_status;
+  size_t sent_datagram_count = 0;
+  size_t received_mix_count = 0;
+  /// Every sent datagram with a multiple of this number is lost. 0: none.
+  size_t loss_period = 0;
   /// Added to each datagram, in both directions.
   Duration link_delay{};
 
@@ -147,6 +151,8 @@ class MixerCluster {
   std::map<MemberId, std::set<Stamp>> saved_stamps;
   std::vector<pb::TakeDescription> sealed_takes;
   size_t mix_thread_allocation_count = 0;
+  /// If set, joins are sent from this node instead of the singer's.
+  simulator::Node* join_caller = nullptr;
   std::deque<MixerHost> mixers;
 
  private:

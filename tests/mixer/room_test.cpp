@@ -188,70 +188,6 @@ TEST_F(SingingRoom, AnOverloadedEtcdGetsNoWrite) {
   EXPECT_EQ(get_longest_gap(), 0ms);
 }
 
-TEST_F(SingingRoom, OneSingerWhoIsCutFromThePrimaryIsStillHeardAndSaved) {
-  const MixerHost& primary = cluster.get_placed_mixer(kRoom, 0);
-  cluster.run_for(100ms);
-  cluster.simulation.network.add_partition({"second"}, {primary.node.process.get_host()});
-  cluster.run_for(8s);
-  EXPECT_GE(first->heard_stamps.size(), (8s - 300ms) / kFrameDuration);
-  EXPECT_LE(get_longest_gap(), 300ms);
-  EXPECT_NE(&cluster.get_placed_mixer(kRoom, 0), &primary);
-  stop_and_expect_whole_take();
-}
-
-TEST_F(SingingRoom, FailoversDoNotDelayTheMoveForASingerWhoIsCutFromThePrimary) {
-  for (int count = 0; count < 2; ++count) {
-    simulator::Process& process = cluster.get_placed_mixer(kRoom, 0).node.process;
-    process.pause();
-    cluster.run_for(500ms);
-    process.resume();
-    cluster.run_for(8s);
-  }
-  const MixerHost& primary = cluster.get_placed_mixer(kRoom, 0);
-  cluster.simulation.network.add_partition({"second"}, {primary.node.process.get_host()});
-  cluster.run_for(8s);
-  EXPECT_NE(&cluster.get_placed_mixer(kRoom, 0), &primary);
-  stop_and_expect_whole_take();
-}
-
-TEST_F(SingingRoom, AlarmsThatFollowEachPrimaryMoveTheRoomOnlyEvery45Seconds) {
-  const auto get_primary_id = [&] {
-    return cluster.get_placed_mixer(kRoom, 0).node.process.get_host();
-  };
-  const uint32_t join_sequence = second->session->get_member().join_sequence();
-  int move_count = 0;
-  std::string primary_id = get_primary_id();
-  auto partition = cluster.simulation.network.add_partition({"second"}, {primary_id});
-  for (Duration time{}; time < 175s; time += 1s) {
-    cluster.run_for(1s);
-    if (std::exchange(primary_id, get_primary_id()) == get_primary_id()) continue;
-    ++move_count;
-    cluster.simulation.network.heal_partition(partition);
-    partition = cluster.simulation.network.add_partition({"second"}, {primary_id});
-  }
-  EXPECT_LE(move_count, 3 + 175s / 45s) << "the first move to each mixer is quick";
-  EXPECT_LE(get_longest_gap(), 300ms);
-  EXPECT_EQ(second->session->get_member().join_sequence(), join_sequence);
-  cluster.simulation.network.heal_partition(partition);
-  cluster.run_for(60s);
-  stop_and_expect_whole_take();
-}
-
-TEST_F(SingingRoom, ExpectedFailureSec10FourthCutOfASingerMovesTheRoomLate) {
-  int move_count = 0;
-  for (int cut_count = 0; cut_count < 4; ++cut_count) {
-    const MixerHost& primary = cluster.get_placed_mixer(kRoom, 0);
-    const auto partition =
-        cluster.simulation.network.add_partition({"second"}, {primary.node.process.get_host()});
-    cluster.run_for(8s);
-    move_count += &cluster.get_placed_mixer(kRoom, 0) != &primary;
-    cluster.simulation.network.heal_partition(partition);
-    cluster.run_for(3s);
-  }
-  EXPECT_GE(move_count, 2);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(move_count, 4) << "SEC-10", "SEC-10");
-}
-
 TEST_F(SingingRoom, ExpectedFailureMiss61NoCoordinatorReachesThePrimary) {
   cluster.simulation.network.add_partition({"mixer-0"},
                                            {"mixer-1", "mixer-2", "mixer-3", "backend"});
@@ -268,19 +204,6 @@ TEST_F(SingingRoom, ExpectedFailureMiss61NoCoordinatorReachesThePrimary) {
   const double drift_ms = to_milliseconds(*room_times.rbegin() - *room_times.begin());
   std::cout << "drift: " << drift_ms << " ms\n";
   EXPECT_NONFATAL_FAILURE(EXPECT_LE(drift_ms, 3) << "MISS-61", "MISS-61");
-}
-
-TEST_F(SingingRoom, ExpectedFailureMiss2GapOfACutOffSingerWithLongRoundTrips) {
-  first->link_delay = second->link_delay = 85ms;
-  cluster.run_for(20s);
-  first->heard_stamps.clear();
-  cluster.run_for(2s);
-  ASSERT_EQ(get_longest_gap(), 0ms);
-  cluster.simulation.network.add_partition({"second"}, {"mixer-0"});
-  cluster.run_for(8s);
-  const double gap_ms = to_milliseconds(get_longest_gap());
-  std::cout << "gap: " << gap_ms << " ms\n";
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(gap_ms, 300) << "MISS-2", "MISS-2");
 }
 
 TEST_F(SingingRoom, ExpectedFailureMiss75FailoverToAMoreDistantStandby) {

@@ -36,6 +36,7 @@ constexpr Duration kMaxLiveFrameAge = 500ms;
 constexpr Duration kMinEtcdOutageForRecovery = 3s;
 /// For this long after a command has failed, the member looks for another placement.
 constexpr Duration kFailedCommandRejoinPeriod = 3s;
+constexpr Duration kRelayedClockDelay = 1s;
 /// A resend leaves this much time for a reordered packet.
 constexpr Duration kReorderMargin = kFrameDuration / 2;
 /// A longer run of missing mixes is an outage, which repeats do not repair.
@@ -236,6 +237,10 @@ void MediaChannel::receive_datagram(Time now, ByteSpan datagram,
     } else if (packet.mix_count > 0 && packet.epoch == epoch_ && reception->clock_sample) {
       // Without a new acknowledgement, the standby may hear this member no better than the primary.
       record_backup_mix(now, link);
+      // A standby's copy of the room clock is less exact, so it serves only in a lasting cut.
+      if (packet.is_relayed && alarm_time_ &&
+          (!last_clock_sample_ || now - alarm_start_ > kRelayedClockDelay))
+        record_clock_sample(*reception->clock_sample);
     }
     if (link.has_pending_path_token() && now - link.get_last_sent() > kFrameDuration / 4)
       send_packet(now, link, {});
@@ -338,6 +343,8 @@ void MediaChannel::deliver_mixes(const protocol::DownlinkPacket& packet, uint32_
 MixFrame MediaChannel::make_mix_frame(const protocol::DownlinkMix& mix,
                                       const protocol::DownlinkPacket& packet,
                                       uint32_t sender_id) const {
+  const uint32_t primary_id = protocol::get_primary_id(packet.epoch);
+  const uint32_t mixer_id = packet.is_relayed ? primary_id : sender_id;
   return {.tick = mix.tick,
           .stamp = mix.stamp,
           .payload = mix.payload,
@@ -349,9 +356,10 @@ MixFrame MediaChannel::make_mix_frame(const protocol::DownlinkMix& mix,
           .next_deadline = mix.next_deadline,
           .earliness = get_tick_end(mix.tick) + mix.deadline - packet.room_time,
           .suggested_lead = mix.suggested_lead,
-          .epoch = protocol::make_epoch(protocol::get_epoch_counter(packet.epoch), sender_id),
+          .epoch = protocol::make_epoch(protocol::get_epoch_counter(packet.epoch), mixer_id),
           .is_repair = mix.is_repair,
-          .is_backup = sender_id != protocol::get_primary_id(packet.epoch)};
+          .is_backup = mixer_id != primary_id,
+          .is_relayed = packet.is_relayed};
 }
 
 std::optional<MixFrame> MediaChannel::peek_mix_frame(ByteSpan datagram) {
@@ -475,7 +483,8 @@ void MediaChannel::send_packet(Time now, MixerLink& link, const PacketContent& c
   if (status.sequence)
     packet.announcements = announcements_.get_after(*status.sequence, byte_budget);
   byte_budget -= packet.announcements.size();
-  if (is_primary(link) && status.epoch == epoch_) {
+  if ((is_primary(link) || (status.is_relayed && alarm_time_ && packet.is_streaming)) &&
+      status.epoch == epoch_) {
     byte_budget = std::min(byte_budget, traffic_.get_backlog_budget(now, packet));
     if (outbox_.append_missing_frames(now, link.get_acknowledged_send_time() - kReorderMargin,
                                       status.save_progress, packet, byte_budget))

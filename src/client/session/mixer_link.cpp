@@ -125,9 +125,9 @@ std::optional<MixerLink::Reception> MixerLink::receive_downlink(Time now, ByteSp
   reception.lost_downlink_byte_count = lost_count * static_cast<int>(reception.downlink_byte_count);
   if (!is_newest) return reception;
 
-  status_ = {packet->epoch,          packet->health_rank,   packet->sequence,
-             packet->save_progress,  packet->is_overloaded, packet->has_lost_etcd,
-             packet->may_be_replaced};
+  status_ = {packet->epoch,           packet->health_rank,   packet->sequence,
+             packet->save_progress,   packet->is_overloaded, packet->has_lost_etcd,
+             packet->may_be_replaced, packet->is_relayed};
   path_token_ = packet->path_token;
   reception.uplink_byte_count =
       static_cast<uint16_t>(packet->received_byte_count - acknowledged_byte_count_);

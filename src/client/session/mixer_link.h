@@ -22,6 +22,8 @@ class MixerLink {
     bool is_overloaded = false;
     bool has_lost_etcd = false;
     bool may_be_replaced = false;
+    /// `save_progress` is the primary's.
+    bool is_relayed = false;
   };
 
   struct Reception {

@@ -92,6 +92,8 @@ struct MixFrame {
   bool is_repair = false;
   /// Made by a standby, from the frames of only those members who stream to it.
   bool is_backup = false;
+  /// A copy of the primary's frame that came through a standby.
+  bool is_relayed = false;
 };
 
 /// Called synchronously from Session's functions and timers. Must not destroy the session.

@@ -32,11 +32,5 @@ inline constexpr Duration kWarmUpTime = 6 * kFrameDuration;
 inline constexpr Duration kRankDelay = 6 * kHeartbeatInterval;
 /// An overload or a loss of etcd moves a room once it has lasted one to two times this long.
 inline constexpr Duration kSlowTransferTimeout = 4 * kOwnershipTimeout;
-/// A partition between the primary and one member moves the room after this long. Until then a
-/// backup serves all members, and only that member's saving waits.
-inline constexpr Duration kPartitionTransferTimeout = 4 * kSlowTransferTimeout;
-/// The same for a second such move to one mixer, because the member's alarm may be false. It ends
-/// before the primary frees the seat of a silent member.
-inline constexpr Duration kRepeatedPartitionTransferTimeout = 45s;
 
 }  // namespace cuckoo::mixer

@@ -28,6 +28,10 @@ class MemberLink {
     return replay_window_.get_highest_counter();
   }
 
+  [[nodiscard]] bool has_received_since(Time time) const {
+    return get_highest_counter() != 0 && newest_arrival_ > time;
+  }
+
   void prefetch_state() const {
     prefetch_range(this, &unvalidated_byte_budget_);
     prefetch_object(cipher_, SessionCipher::get_used_size());

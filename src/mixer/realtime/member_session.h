@@ -21,6 +21,12 @@ struct MemberSession {
     protocol::DownlinkMix mix;
     PayloadRing::Reference payload;
   };
+  struct Relay {
+    /// When a relayed packet last arrived.
+    Time last_time = Time::min();
+    /// On the primary, the consecutive such packets that showed the direct path to be cut.
+    uint32_t cut_packet_count = 0;
+  };
 
   explicit MemberSession(const MemberLink& member_link) : link(member_link) {}
 
@@ -103,6 +109,8 @@ struct MemberSession {
   size_t seat_index = 0;
   /// Another run of the app has the seat: nothing more is received or sent.
   bool is_revoked = false;
+  /// On the primary, the standby that relays this member's packets, or 0.
+  uint32_t relay_id = 0;
 
   // From the client's newest packet.
   bool is_capturing = false;
@@ -131,6 +139,7 @@ struct MemberSession {
   Duration mean_jitter = 6ms;
   /// Of the previous frame, if that was held.
   Duration held_delay = -1h;
+  Relay relay;
 };
 
 }  // namespace cuckoo::mixer

@@ -48,6 +48,9 @@ class MixRoom {
   /// `is_newest` is false for a reordered packet, of which only the frames count.
   void receive_uplink(Time arrival_time, MemberSession& session,
                       const protocol::UplinkPacket& packet, bool is_newest);
+  void receive_relayed_packet(Time arrival_time, const RelayedPacket& packet);
+  /// True if that run of the seat's member has no session, without which its frames are not used.
+  [[nodiscard]] bool needs_relay_session(size_t seat_index, uint32_t join_sequence) const;
   /// True if `datagram` is an authentic Hello of a member, within that member's rate limit.
   bool admit_hello(Time arrival_time, ByteSpan datagram);
   void confirm_saved(MemberSession& session, uint32_t serial);
@@ -113,6 +116,17 @@ class MixRoom {
                   uint32_t applied_sequence);
   void buffer_frame(Time arrival_time, MemberSession& session, const protocol::UplinkFrame& frame,
                     Duration lead);
+  [[nodiscard]] bool has_session(size_t seat_index) const {
+    return seats_[seat_index].session && !seats_[seat_index].session->is_revoked;
+  }
+  /// These four are the steps of a relay, on the standby, the primary, the primary and the standby.
+  void relay_uplink(Time arrival_time, const MemberSession& session,
+                    const protocol::UplinkPacket& packet, bool is_newest);
+  void receive_relayed_uplink(Time arrival_time, size_t seat_index, const RelayedPacket& relayed);
+  void relay_downlink(Time now, MemberSession& session, const protocol::DownlinkPacket& packet);
+  void receive_relayed_downlink(Time arrival_time, size_t seat_index,
+                                const protocol::DownlinkPacket& relayed);
+  [[nodiscard]] static bool is_relaying_mixes(Time now, const MemberSession& session);
   void follow_announcements(ByteSpan announcements);
   [[nodiscard]] const Timeline& get_timeline() const {
     return relayed_sequence_ > view_->sequence ? relayed_timeline_ : view_->timeline;

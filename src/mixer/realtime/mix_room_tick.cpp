@@ -48,12 +48,8 @@ protocol::Health MixRoom::get_health() const {
 void MixRoom::update_mixing_state(Time now) {
   const bool is_tick_due = is_mixable(now);
   if (next_evaluation_time_ && (is_tick_due || now >= *next_evaluation_time_)) {
-    const bool was_requesting_streams = ownership_.requests_streams();
-    const bool is_healthy = health_as_standby_ == protocol::Health();
-    const bool continues =
-        !ownership_.is_primary() &&
-        ownership_.evaluate_standby(now, is_tick_due, is_healthy, *view_, evidence_);
-    if (ownership_.requests_streams() != was_requesting_streams) send_status(now);
+    const bool continues = !ownership_.is_primary() &&
+                           ownership_.evaluate_standby(now, is_tick_due, *view_, evidence_);
     next_evaluation_time_ =
         continues ? std::optional(now + kStandbyEvaluationInterval) : std::nullopt;
   }
@@ -247,11 +243,13 @@ bool MixRoom::should_request_rejoin() const {
 }
 
 void MixRoom::send_downlink(Time now, MemberSession& session, protocol::DownlinkPacket& packet) {
-  // Before its first packet, the client may not have the session's key.
-  if (session.is_revoked || session.link.get_highest_counter() == 0) return;
+  if (session.is_revoked) return;
   packet.epoch = ownership_.get_epoch();
+  if (!packet.is_relayed) packet.save_progress = session.save_window.get_progress();
+  if (session.relay_id != 0 && packet.mix_count > 0) relay_downlink(now, session, packet);
+  // Before its first packet, the client may not have the session's key.
+  if (session.link.get_highest_counter() == 0) return;
   packet.set_health(get_health());
-  if (ownership_.requests_streams()) packet.health_rank = protocol::HealthRank::kRequestsStreams;
   packet.is_overloaded = context_.overload.is_overloaded() && !ownership_.is_backing_up();
   packet.may_be_replaced = ownership_.may_be_replaced() || should_request_rejoin();
   // The member relays the events after this one. The timeline gets them first, so that it never
@@ -259,7 +257,6 @@ void MixRoom::send_downlink(Time now, MemberSession& session, protocol::Downlink
   packet.sequence = session.applied_sequence > get_timeline_sequence() ? get_timeline_sequence()
                                                                        : view_->sequence;
   packet.room_time = ownership_.to_room_time(now);
-  packet.save_progress = session.save_window.get_progress();
   if (session.applied_sequence < view_->sequence) {
     size_t byte_budget = kMaxDatagramBytes - protocol::kMaxPacketOverheadBytes;
     for (const auto& mix : std::span(packet.mixes).first(packet.mix_count)) {

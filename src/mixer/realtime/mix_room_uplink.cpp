@@ -50,12 +50,15 @@ void MixRoom::receive_uplink(Time arrival_time, MemberSession& session,
       save_frame(arrival_time, session, frame, packet.applied_sequence);
     buffer_frame(arrival_time, session, frame, packet.lead);
   }
+  if (packet.alarm_time && !ownership_.is_primary())
+    relay_uplink(arrival_time, session, packet, is_newest);
   if (!is_newest) return;
 
   if (!ownership_.is_primary()) {
     if (packet.is_streaming && !next_evaluation_time_) next_evaluation_time_ = arrival_time;
     // A client that merely duplicates its uplink needs a reply only now and then.
     if (!is_serving(arrival_time, session.seat_index) &&
+        !is_relaying_mixes(arrival_time, session) &&
         (!packet.is_streaming || packet.alarm_time || packet.report ||
          context_.overload.is_overloaded())) {
       protocol::DownlinkPacket reply;

@@ -145,6 +145,7 @@ void MixThread::receive_datagram(Time arrival_time, const SocketAddress& source,
   const bool is_accepted =
       (type == PacketType::kUplink && receive_uplink(arrival_time, source, datagram)) ||
       (type == PacketType::kHeartbeat && receive_heartbeat(arrival_time, datagram)) ||
+      (type == PacketType::kRelay && receive_relayed_packet(arrival_time, datagram)) ||
       (type == PacketType::kHello && receive_hello(arrival_time, source, datagram));
   ++context_.counters.received_packets;
   context_.counters.rejected_packets += !is_accepted;
@@ -178,6 +179,16 @@ bool MixThread::receive_heartbeat(Time arrival_time, ByteSpan datagram) {
     room->receive_beacon(arrival_time, beacon);
     reschedule_room(*room);
   }
+  return true;
+}
+
+bool MixThread::receive_relayed_packet(Time arrival_time, ByteSpan datagram) {
+  protocol::DatagramBuffer buffer;
+  const auto packet = context_.peers.receive_relayed_packet(datagram, buffer);
+  MixRoom* room = packet ? find_room(packet->room_id) : nullptr;
+  if (room == nullptr) return false;
+  room->receive_relayed_packet(arrival_time, *packet);
+  reschedule_room(*room);
   return true;
 }
 

@@ -52,6 +52,7 @@ class MixThread final : public MixLoop {
  private:
   bool receive_uplink(Time arrival_time, const SocketAddress& source, ByteSpan datagram);
   bool receive_heartbeat(Time arrival_time, ByteSpan datagram);
+  bool receive_relayed_packet(Time arrival_time, ByteSpan datagram);
   bool receive_hello(Time arrival_time, const SocketAddress& source, ByteSpan datagram);
   [[nodiscard]] MixRoom* find_room(RoomId room_id) const;
   [[nodiscard]] MemberSession* find_session(uint32_t session_id) const;

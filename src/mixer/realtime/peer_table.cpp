@@ -28,8 +28,8 @@ PeerTable::PeerTable(uint32_t own_id, std::span<const protocol::Key> secrets,
                      uint64_t first_counter, DatagramSender& socket)
     : own_id_(own_id),
       socket_(socket),
-
-      counter_(first_counter / 2) {
+      counter_(first_counter / 2),
+      relay_codec_(own_id, secrets, first_counter) {
   for (const protocol::Key& secret : secrets) {
     ciphers_.emplace_back(protocol::compute_hmac(secret, "cuckoo heartbeat 1"));
   }
@@ -62,6 +62,12 @@ bool PeerTable::is_lost(Time now, uint32_t peer_id) const {
   const auto peer = std::ranges::find(peers_, peer_id, &Peer::id);
   return peer != peers_.end() && (now - peer->last_heard > kOwnershipTimeout ||
                                   peer->reported_unanswered_count == kMaxUnansweredCount);
+}
+
+bool PeerTable::is_unheard_by(uint32_t peer_id) const {
+  const auto peer = std::ranges::find(peers_, peer_id, &Peer::id);
+  return peer != peers_.end() &&
+         peer->reported_unanswered_count * kHeartbeatInterval > kBackupTimeout;
 }
 
 bool PeerTable::is_overloaded(uint32_t peer_id) const {
@@ -131,6 +137,23 @@ bool PeerTable::receive_heartbeat(Time arrival_time, ByteSpan datagram, BeaconBa
     peer->is_overloaded = is_overloaded;
   }
   return true;
+}
+
+void PeerTable::send_relayed_packet(const RelayedPacket& packet) {
+  const auto peer = std::ranges::find(peers_, packet.receiver_id, &Peer::id);
+  protocol::DatagramBuffer buffer;
+  if (peer != peers_.end())
+    socket_.send_datagram(peer->address, relay_codec_.write_packet(packet, buffer));
+}
+
+std::optional<RelayedPacket> PeerTable::receive_relayed_packet(ByteSpan datagram,
+                                                               protocol::DatagramBuffer& buffer) {
+  std::optional<RelayedPacket> packet = relay_codec_.read_packet(datagram, buffer);
+  if (!packet) return std::nullopt;
+  const auto peer = std::ranges::find(peers_, packet->sender_id, &Peer::id);
+  if (peer == peers_.end() || packet->counter <= peer->highest_relay_counter) return std::nullopt;
+  peer->highest_relay_counter = packet->counter;
+  return packet;
 }
 
 }  // namespace cuckoo::mixer

@@ -5,6 +5,7 @@
 #include "base/ids.h"
 #include "base/time.h"
 #include "mixer/realtime/failover_timing.h"
+#include "mixer/realtime/relay_codec.h"
 #include "protocol/media_packets.h"
 #include "protocol/packet_cipher.h"
 #include "protocol/packet_type.h"
@@ -29,7 +30,7 @@ struct BeaconBatch {
   std::array<RoomBeacon, 38> beacons;
 };
 
-/// Exchanges heartbeats with the mix threads that share a room with this one.
+/// Exchanges heartbeats and relayed packets with the mix threads that share a room with this one.
 class PeerTable {
  public:
   /// `first_counter` is random, so that a reused endpoint id does not repeat a nonce.
@@ -45,6 +46,9 @@ class PeerTable {
   /// True if heartbeats have not arrived for kOwnershipTimeout, or the peer reports none for a
   /// second.
   [[nodiscard]] bool is_lost(Time now, uint32_t peer_id) const;
+  /// True if the peer's last heartbeat reports that it has not heard this thread for
+  /// kBackupTimeout.
+  [[nodiscard]] bool is_unheard_by(uint32_t peer_id) const;
   /// As the peer's last heartbeat reports.
   [[nodiscard]] bool is_overloaded(uint32_t peer_id) const;
   void discount_stall(Time now, Duration stall);
@@ -55,6 +59,11 @@ class PeerTable {
   /// Returns false unless `datagram` is an authentic heartbeat for this thread.
   bool receive_heartbeat(Time arrival_time, ByteSpan datagram, BeaconBatch& batch);
 
+  void send_relayed_packet(const RelayedPacket& packet);
+  /// Returns nothing unless `datagram` is an authentic, new packet of a peer.
+  std::optional<RelayedPacket> receive_relayed_packet(ByteSpan datagram,
+                                                      protocol::DatagramBuffer& buffer);
+
   [[nodiscard]] size_t get_peer_count() const { return peers_.size(); }
 
  private:
@@ -62,6 +71,7 @@ class PeerTable {
     uint32_t id = 0;
     uint32_t room_count = 0;
     uint64_t highest_counter = 0;
+    uint64_t highest_relay_counter = 0;
     Time last_heard;
     /// Heartbeats sent since the last one was received: by this thread, and by the peer.
     uint8_t unanswered_count = 0;
@@ -76,6 +86,7 @@ class PeerTable {
   /// The first encrypts; all decrypt.
   std::vector<protocol::PacketCipher> ciphers_;
   uint64_t counter_;
+  RelayCodec relay_codec_;
   std::vector<Peer> peers_;
 };
 

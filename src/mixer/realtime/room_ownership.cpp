@@ -15,8 +15,6 @@ constexpr int64_t kClockRateTolerance = 1000;
 constexpr Duration kUnclaimedMixTimeout = 250ms;
 /// Outlasts one lost periodic beacon.
 constexpr Duration kBeaconLifetime = 600ms;
-/// Outlasts a repeated transfer to each of the room's three mixers.
-constexpr Duration kPartitionTransferLifetime = 150s;
 
 bool has_mixer(const RoomView& view, uint32_t mixer_id) {
   return std::ranges::find(view.mixers, mixer_id, &RoomView::Mixer::id) != view.mixers.end();
@@ -134,6 +132,7 @@ std::optional<StandbyStatus> RoomOwnership::get_standby_status(Time now,
       .is_saturated = context_.overload.is_saturated(is_mixing()),
       .is_overloaded = context_.overload.is_overloaded(),
       .is_primary_overloaded = context_.peers.is_overloaded(primary_id),
+      .is_unheard = context_.peers.is_unheard_by(primary_id),
       .command_wait =
           now < command_timeout_time_ ? std::optional(now - command_wait_start_) : std::nullopt,
       .member_count = kMaxSeats - std::ranges::count(view.seats, 0, &RoomView::Seat::member_id),
@@ -142,8 +141,7 @@ std::optional<StandbyStatus> RoomOwnership::get_standby_status(Time now,
       .primary_silence = has_mixer(view, primary_id) ? context_.peers.get_silence(now, primary_id)
                                                      : now - epoch_change_time_,
       .epoch_age = now - epoch_change_time_,
-      .transfer_order = static_cast<double>(room_id_ % kTransferOrderCount) / kTransferOrderCount,
-      .has_recent_partition_transfer = partition_transfer_time_ > now - kPartitionTransferLifetime};
+      .transfer_order = static_cast<double>(room_id_ % kTransferOrderCount) / kTransferOrderCount};
   for (const RoomView::Mixer& mixer : view.mixers) {
     if (mixer.id == context_.own_id) return status;
     if (is_live_standby(now, mixer.id)) status.is_next_in_rank = false;
@@ -167,12 +165,9 @@ bool RoomOwnership::awaits_sessions(Time now, const RoomView& view,
   return false;
 }
 
-bool RoomOwnership::evaluate_standby(Time now, bool is_tick_due, bool is_healthy,
-                                     const RoomView& view,
+bool RoomOwnership::evaluate_standby(Time now, bool is_tick_due, const RoomView& view,
                                      std::span<const ClientEvidence> clients) {
   auto status = is_fenced_ ? std::nullopt : get_standby_status(now, view);
-  if (status) status->is_healthy = is_healthy;
-  needs_all_streams_ = status && needs_all_streams(now, *status, clients);
   StandbyAction action =
       status ? choose_standby_action(now, *status, clients) : StandbyAction::kIdle;
   // The other standby, which all members know, serves the room instead.
@@ -193,7 +188,6 @@ bool RoomOwnership::evaluate_standby(Time now, bool is_tick_due, bool is_healthy
   if (action == StandbyAction::kTakeOver || action == StandbyAction::kHandOver) {
     ++(action == StandbyAction::kTakeOver ? context_.counters.takeovers
                                           : context_.counters.handovers);
-    if (action == StandbyAction::kHandOver && needs_all_streams_) partition_transfer_time_ = now;
     raise_epoch(now, protocol::make_next_epoch(epoch_, context_.own_id));
     return false;
   }

@@ -23,7 +23,6 @@ class RoomOwnership {
   /// True for a standby that sends mixes, to all members or to those who stream to it.
   [[nodiscard]] bool is_backing_up_all() const { return is_backing_up() && serves_all_members_; }
   [[nodiscard]] bool is_backing_up() const { return action_ == StandbyAction::kBackUp; }
-  [[nodiscard]] bool requests_streams() const { return is_backing_up() && needs_all_streams_; }
 
   [[nodiscard]] RoomTime to_room_time(Time time) const { return RoomTime(time - clock_origin_); }
   [[nodiscard]] Time to_local_time(RoomTime time) const {
@@ -76,7 +75,7 @@ class RoomOwnership {
   void update_member_reachability(Time now, std::span<const ClientEvidence> clients);
 
   /// Runs a standby's rules. Returns true if they must run again soon.
-  bool evaluate_standby(Time now, bool is_tick_due, bool is_healthy, const RoomView& view,
+  bool evaluate_standby(Time now, bool is_tick_due, const RoomView& view,
                         std::span<const ClientEvidence> clients);
 
   /// Queues a beacon for each standby if its state has changed, or if `is_periodic`.
@@ -102,7 +101,6 @@ class RoomOwnership {
   bool is_fenced_ = false;
   bool is_beacon_urgent_ = false;
   bool serves_all_members_ = false;
-  bool needs_all_streams_ = false;
   protocol::HealthRank empty_room_health_ = protocol::HealthRank::kFull;
   protocol::HealthRank primary_health_ = protocol::HealthRank::kFull;
   StandbyAction action_ = StandbyAction::kIdle;
@@ -115,8 +113,6 @@ class RoomOwnership {
   Time command_timeout_time_ = Time::min();
   /// When the rules last asked for a backup.
   Time backup_request_time_;
-  /// When this mixer last took the room for a member who was cut off from the primary.
-  Time partition_transfer_time_ = Time::min();
 };
 
 }  // namespace cuckoo::mixer

@@ -35,6 +35,13 @@ class Evidence {
 
   [[nodiscard]] bool needs_backup() const {
     if (standby_.is_overloaded && standby_.primary_silence < kBackupAlarmTimeout) return false;
+    // A primary that works serves a minority of the members through this standby's relay.
+    const auto is_alarmed = [](const ClientEvidence& client) {
+      return client.alarm_start.has_value();
+    };
+    if (standby_.primary_silence <= kBackupTimeout && !standby_.is_primary_overloaded &&
+        !standby_.is_unheard && !is_majority(count_streaming(is_alarmed)))
+      return false;
     const bool is_eager =
         standby_.is_next_in_rank && !standby_.is_saturated &&
         (standby_.is_primary_failing() || standby_.is_primary_overloaded || has_majority_alarm());
@@ -49,19 +56,6 @@ class Evidence {
     // One member alone usually streams because of its own link.
     return count_streaming(requests_backup) >= (standby_.is_primary_failing() ? 1 : 2) ||
            count_streaming(is_confirmed) > 0;
-  }
-
-  /// True if a member has for `duration` reached this standby, but not a primary that still runs.
-  [[nodiscard]] bool has_partitioned_member(Duration duration) const {
-    const auto is_partitioned = [&](const ClientEvidence& client) {
-      return has_lasted(client, client.confirmation_start, duration);
-    };
-    return standby_.is_next_in_rank && !standby_.is_saturated &&
-           standby_.primary_silence <= kBackupTimeout && count_streaming(is_partitioned) > 0;
-  }
-
-  [[nodiscard]] bool are_all_streaming() const {
-    return count_streaming([](const ClientEvidence&) { return true; }) == count_connected();
   }
 
   [[nodiscard]] bool has_primary_failed() const {
@@ -161,11 +155,6 @@ bool needs_backup_for_all(Time now, const StandbyStatus& standby,
   return standby.is_primary_failing() || Evidence(now, standby, clients).has_majority_alarm();
 }
 
-bool needs_all_streams(Time now, const StandbyStatus& standby,
-                       std::span<const ClientEvidence> clients) {
-  return Evidence(now, standby, clients).has_partitioned_member(2 * kFrameDuration);
-}
-
 StandbyAction choose_standby_action(Time now, const StandbyStatus& standby,
                                     std::span<const ClientEvidence> clients) {
   const Evidence evidence(now, standby, clients);
@@ -174,12 +163,6 @@ StandbyAction choose_standby_action(Time now, const StandbyStatus& standby,
   if (evidence.has_primary_failed()) return StandbyAction::kTakeOver;
   if (evidence.count_transfers({}) >= std::max<size_t>(standby.member_count, 1) ||
       evidence.count_transfers(standby.is_next_in_rank ? -kOwnershipTimeout : Duration()) > 0)
-    return StandbyAction::kHandOver;
-  const Duration partition_timeout = standby.has_recent_partition_transfer
-                                         ? kRepeatedPartitionTransferTimeout
-                                         : kPartitionTransferTimeout;
-  if (standby.is_healthy && evidence.has_partitioned_member(partition_timeout) &&
-      evidence.are_all_streaming())
     return StandbyAction::kHandOver;
   // A successor's deadline can be ticks ahead of the primary's, so it sends before it owns.
   const bool is_warming_up = evidence.count_transfers(kWarmUpTime) > 0;

@@ -41,6 +41,8 @@ struct StandbyStatus {
   /// This thread is behind now.
   bool is_overloaded = false;
   bool is_primary_overloaded = false;
+  /// The primary does not hear this standby, which therefore cannot relay.
+  bool is_unheard = false;
   /// For how long commands have waited for the primary, if any does.
   std::optional<Duration> command_wait;
   size_t member_count = 0;
@@ -50,10 +52,6 @@ struct StandbyStatus {
   Duration epoch_age{};
   /// From 0 to 1, and fixed for a room: its turn among the rooms that leave an overloaded mixer.
   double transfer_order = 0;
-  /// This standby has full health, so it would keep the room.
-  bool is_healthy = true;
-  /// This mixer has lately taken the room for a member who was cut off from the primary.
-  bool has_recent_partition_transfer = false;
 };
 
 /// The states of the table in docs/failover.md.
@@ -68,10 +66,6 @@ enum class StandbyAction {
 /// True if a backup is to serve also the members who do not stream to this standby.
 bool needs_backup_for_all(Time now, const StandbyStatus& standby,
                           std::span<const ClientEvidence> clients);
-
-/// True if only this standby can mix all members, so that it asks for their streams.
-bool needs_all_streams(Time now, const StandbyStatus& standby,
-                       std::span<const ClientEvidence> clients);
 
 StandbyAction choose_standby_action(Time now, const StandbyStatus& standby,
                                     std::span<const ClientEvidence> clients);

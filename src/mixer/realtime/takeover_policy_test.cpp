@@ -1,6 +1,5 @@
 #include "mixer/realtime/takeover_policy.h"
 
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "mixer/realtime/failover_timing.h"
@@ -42,7 +41,7 @@ class StandbyPolicyTest : public testing::Test {
 
 TEST_F(StandbyPolicyTest, SilenceAloneAndOneMembersAlarmAloneChangeNoOwner) {
   EXPECT_EQ(choose_after(1, kAlarm, 30s), kWatch);
-  EXPECT_EQ(choose_after(1, kConfirmedAlarm, 30s), kBackUp);
+  EXPECT_EQ(choose_after(1, kConfirmedAlarm, 30s), kWatch);
   standby_.primary_silence = 400ms;
   EXPECT_EQ(choose_after(0, kAlarm, 1s), kIdle);
 }
@@ -130,26 +129,14 @@ TEST_F(StandbyPolicyTest, RoomsOfAnOverloadedPrimaryAreBackedUpAtOnceAndMoveInTu
   EXPECT_EQ(choose_after(3, report, 1400ms), kBackUp);
 }
 
-TEST(TakeoverExpectedFailureTest, Sec10FalseAlarmDoesNotMoveTheRoom) {
+TEST_F(StandbyPolicyTest, OneAlarmNeitherStartsABackupNorMovesTheRoomWhileAllStream) {
   std::array<ClientEvidence, 3> clients;
-  bool has_moved = false;
-  for (Duration age{}; age < 6s; age += 20ms) {
-    const Time now = Time() + 1h + age;
-    for (size_t index = 0; index < clients.size(); ++index) {
-      protocol::UplinkPacket packet;
-      packet.is_streaming = true;
-      packet.primary_health_rank = protocol::HealthRank::kFull;
-      packet.is_alarm_confirmed = index == 0;
-      if (index == 0) packet.alarm_time = RoomTime() + 1s;
-      clients[index].record_packet(now, packet, protocol::HealthRank::kFull);
-    }
-    StandbyStatus status;
-    status.member_count = clients.size();
-    status.room_time = RoomTime() + 1s + age;
-    status.epoch_age = age;
-    has_moved |= choose_standby_action(now, status, clients) == StandbyAction::kHandOver;
+  for (Time now(1h); now < Time(1h + 1min); now += kFrameDuration) {
+    clients[0].record_packet(now, kConfirmedAlarm, HealthRank::kFull);
+    for (const size_t index : {1, 2})
+      clients[index].record_packet(now, {.is_streaming = true}, HealthRank::kFull);
+    ASSERT_EQ(choose_standby_action(now, standby_, clients), kWatch);
   }
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(has_moved) << "SEC-10", "SEC-10");
 }
 
 }  // namespace

@@ -26,7 +26,7 @@ struct FrameToSave {
 /// Work that a mix thread leaves to the control thread. It is dropped if the queue is full: the
 /// client repeats it, or the next snapshot shows it.
 struct Notice {
-  enum class Kind { kHello, kRelayedAnnouncements, kEpochChanged };
+  enum class Kind { kHello, kRelayedAnnouncements, kRelayedMember, kEpochChanged };
 
   Kind kind = Kind::kHello;
   RoomId room_id = 0;
@@ -48,6 +48,7 @@ struct ThreadCounters {
   /// Met the deadline, but were invalid, or outside their room's codec profile on a busy thread.
   uint64_t refused_frames = 0;
   uint64_t shed_frames = 0;
+  uint64_t relayed_mixes = 0;
   uint64_t backups = 0;
   uint64_t takeovers = 0;
   uint64_t handovers = 0;
