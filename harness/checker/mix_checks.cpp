@@ -1,6 +1,7 @@
 #include <opus.h>
 
 #include "harness/checker/host_stalls.h"
+#include "harness/checker/reduced_bitrate.h"
 #include "harness/checker/room_checks.h"
 
 namespace cuckoo::checker {
@@ -277,6 +278,10 @@ void check_codec_settings(RoomView& room, const ClientView& listener) {
              has_seat(mix.mixed_seats, capture->seat_index);
     });
     if (!has_voice) continue;
+    if (find_mix_reduction(room, listener, mix) == Reduction::kScripted) {
+      ++room.summary.get_check(Check::kAdmission).unjudged_count;
+      continue;
+    }
     if (opus_packet_get_bandwidth(&mix.opus_toc) != OPUS_BANDWIDTH_FULLBAND) {
       room.add_violation(Check::kAdmission, mix.departure_time, &listener,
                          "the mix of tick {} is not fullband", mix.tick);

@@ -51,6 +51,7 @@ void CheckResult::add_example(const std::pair<Timestamp, std::string>& example) 
 void CheckResult::merge_from(const CheckResult& other) {
   case_count += other.case_count;
   violation_count += other.violation_count;
+  unjudged_count += other.unjudged_count;
   is_required = is_required || other.is_required;
   for (const auto& example : other.examples) add_example(example);
 }

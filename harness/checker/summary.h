@@ -39,11 +39,13 @@ struct CheckResult {
 
   uint64_t case_count = 0;
   uint64_t violation_count = 0;
+  /// Would be violations, but for a scripted bottleneck.
+  uint64_t unjudged_count = 0;
   /// The workload gave the check something to evaluate, so zero cases is a failure.
   bool is_required = false;
   /// The earliest violations, each with its time.
   std::vector<std::pair<Timestamp, std::string>> examples;
-  CUCKOO_FIELDS(case_count, violation_count, is_required, examples)
+  CUCKOO_FIELDS(case_count, violation_count, unjudged_count, is_required, examples)
 
   /// Calls `describe()` only if the violation is kept as an example.
   template <typename Describe>

@@ -152,7 +152,8 @@ void ClientRecorder::record_event(Duration now, const pb::RoomEvent& event) {
 void ClientRecorder::record_capture(const session::CapturedFrame& frame, Duration microphone_time,
                                     bool is_voiced) {
   client_.captures.push_back({frame.tick, frame.stamp, to_timestamp(microphone_time),
-                              hash_payload(frame.payload), seat_index_, is_voiced});
+                              hash_payload(frame.payload), seat_index_, is_voiced,
+                              !frame.reduced_payload.empty()});
 }
 
 void ClientRecorder::record_mix(const session::MixFrame& frame, Duration departure_time,

@@ -50,7 +50,8 @@ struct CaptureRecord {
   uint32_t payload_hash = 0;
   uint8_t seat_index = 0;
   bool is_voiced = false;
-  CUCKOO_FIELDS(time, payload_hash, is_voiced, tick, stamp, seat_index)
+  bool is_reduced = false;  ///< It was sent live at a lower bitrate.
+  CUCKOO_FIELDS(time, payload_hash, is_voiced, is_reduced, tick, stamp, seat_index)
 };
 
 /// One transmission of a frame.
@@ -160,6 +161,9 @@ enum class ClientEventKind : uint8_t {
   kRebind,
   kLinkChange,
   kLatencyChange,  ///< From the change until the device reports it.
+  /// The link's scripted rate cannot carry 64 kbit/s of audio.
+  kUplinkBottleneck,
+  kDownlinkBottleneck,
 };
 
 struct ClientEventRecord {

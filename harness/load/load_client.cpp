@@ -52,6 +52,7 @@ LoadClient::LoadClient(RoomContext& room, MemberProfile profile, uint64_t seed)
                api_client::create_control_channel(host_scheduler_, room.host.get_http_client(),
                                                   room.run.access.coordinator_addresses,
                                                   profile_.ticket)) {
+  record_bottlenecks(*profile_.link, history::kNever);
   network_.get_link().set_shared_bottlenecks(room.shared_bottlenecks[profile_.link]);
   const client::ClientEnvironment environment{app_scheduler_, random_, network_.get_link(),
                                               network_,       *spool_, *this};
@@ -135,8 +136,8 @@ void LoadClient::on_frame_captured(const client::CaptureReport& report) {
   const uint32_t frame_index = report.stamp.frame_index;
   const bool is_voiced = performer_ ? performer_->is_voiced(frame_index)
                                     : profile_.track.get_frame(frame_index).is_voiced;
-  recorder_.record_capture({report.tick, report.stamp, report.payload}, to_run_time(report.sung_at),
-                           is_voiced && report.is_complete);
+  recorder_.record_capture({report.tick, report.stamp, report.payload, report.reduced_payload},
+                           to_run_time(report.sung_at), is_voiced && report.is_complete);
   update_working_sets(frame_index);
   Time ready_time = app_scheduler_.to_true_time(report.ready_at);
   // Overdue frames are planned at the pace at which the client clock releases them.

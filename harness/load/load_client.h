@@ -105,6 +105,7 @@ class LoadClient final : private client::ClientObserver, private ClientNetwork::
   void record_dropped_mix(Time departure_time, ByteSpan datagram);
   /// Returns how to undo `event`.
   std::function<void()> begin_event(const workload::ClientEvent& event);
+  void record_bottlenecks(const emulation::LinkProfile& link, Duration end_time);
   void change_output_latency(Duration extra_latency);
   Detached send_flood(const workload::ClientEvent& event);
   void stop_app();

@@ -48,6 +48,7 @@ std::function<void()> LoadClient::begin_event(const workload::ClientEvent& event
       };
     case ClientAction::kChangeLink:
       recorder_.record_client_event(ClientEventKind::kLinkChange, now, end_time);
+      record_bottlenecks(room_.run.workload.links.at(event.link), end_time);
       network_.change_profile(room_.run.workload.links.at(event.link));
       return [this] { network_.change_profile(*profile_.link); };
     case ClientAction::kChangeLatency:
@@ -76,6 +77,18 @@ std::function<void()> LoadClient::begin_event(const workload::ClientEvent& event
       break;
   }
   return nullptr;
+}
+
+void LoadClient::record_bottlenecks(const emulation::LinkProfile& link, Duration end_time) {
+  // One mix and its headers in every tick.
+  constexpr double kFullStreamKbitS = 105;
+  const double needed_kbit_s = kFullStreamKbitS * (link.is_shared ? room_.history.seat_count : 1);
+  for (const auto& [kind, kbit_s] :
+       {std::pair(ClientEventKind::kUplinkBottleneck, link.uplink_kbit_s),
+        {ClientEventKind::kDownlinkBottleneck, link.downlink_kbit_s}}) {
+    if (kbit_s != 0 && kbit_s < needed_kbit_s)
+      recorder_.record_client_event(kind, get_run_time(), end_time);
+  }
 }
 
 void LoadClient::change_output_latency(Duration extra_latency) {

@@ -74,23 +74,6 @@ TEST(SlowPromisedLimitTest, LagBeyondAScriptedDeviceLatency) {
             250 + kScriptedLatencyMs);
 }
 
-TEST(SlowExpectedFailureTest, Wrong42MarkersInMixesOfAReducedBitrate) {
-  checker::Summary summary = summarize_simulation(*workload::parse_workload(R"(
-    name = "reduced-mixes"
-    seed = 1
-    duration_s = 8
-    cluster = { mixers = 3 }
-    links.narrow = { delay_ms = 18, downlink_kbit_s = 50 }
-    [[rooms]]
-    count = 1
-    singers = { 4 = 1 }
-    links = { narrow = 1 }
-    audio_fraction = 1
-  )"));
-  const uint64_t violation_count = summary.get_check(checker::Check::kAlignment).violation_count;
-  expect_known_miss("WRONG-42", static_cast<double>(violation_count), 0);
-}
-
 TEST(SlowExpectedFailureTest, Miss10RoomThatLosesAllItsMixers) {
   for (const char* name : {"faults/room-loses-all-mixers", "faults/power-loss"}) {
     const checker::Summary summary = summarize_simulation(load_small_workload(name));

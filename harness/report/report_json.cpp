@@ -53,6 +53,7 @@ Json describe_checks(const Summary& summary) {
     checks[checker::kCheckNames[index]] = {
         {"cases", check.case_count},
         {"violations", check.violation_count},
+        {"unjudged_under_bottleneck", check.unjudged_count},
         {"status", check.violation_count > 0 ? "failed" : status},
         {"examples", examples}};
   }
