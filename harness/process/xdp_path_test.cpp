@@ -11,6 +11,7 @@
 #include "harness/tap/packet_tap.h"
 #include "platform/event_loop.h"
 #include "platform/server/mix_thread.h"
+#include "platform/server/scheduling.h"
 #include "protocol/packet_type.h"
 
 namespace cuckoo::process {
@@ -125,7 +126,7 @@ class RealProcessXdpPathTest : public testing::TestWithParam<XdpTestFamily> {
                    [&] { return std::move(*MediaSocket::open(*parse_socket_address(address))); });
   }
 
-  void start_server() {
+  void start_server(std::vector<int> cores = {}) {
     server = std::make_unique<EchoServer>();
     server->loop.sender = &server->thread;
     call_in(*server_namespace, [&] {
@@ -135,7 +136,7 @@ class RealProcessXdpPathTest : public testing::TestWithParam<XdpTestFamily> {
       server->program = std::move(*program);
       const Status status = server->thread.enable_xdp(*server->program, 0, /*seat_limit=*/700);
       ASSERT_TRUE(status) << status.error().message;
-      server->thread.start(server->loop, 0, {});
+      server->thread.start(server->loop, 0, cores);
     });
   }
 
@@ -183,6 +184,44 @@ TEST_P(RealProcessXdpPathTest, ServesRemoteAndLocalSenders) {
     expect_xdp_exchanges();
     EXPECT_TRUE(exchange_text(*local_client, "local"));
   }
+}
+
+TEST_P(RealProcessXdpPathTest, PollsItsQueueAlthoughTheFirstDatagramCameThroughLoopback) {
+  const auto local_client = open_socket(*server_namespace, GetParam().server_ip + ":0");
+  ASSERT_TRUE(exchange_text(*local_client, "local"));
+  expect_xdp_exchanges();
+  // Only a busy poll then finds a datagram before this timeout.
+  run_script(*server_namespace, R"(
+    echo 100 >/sys/class/net/media/napi_defer_hard_irqs
+    echo 60000000000 >/sys/class/net/media/gro_flush_timeout)");
+  expect_xdp_exchanges();
+}
+
+TEST_P(RealProcessXdpPathTest, ReportsAQueueThatIsServedOnAnotherCoreAndMovesItsNapiThread) {
+  const std::vector<int> cores = platform::get_allowed_cores();
+  if (cores.size() < 2) GTEST_SKIP() << "needs two cores";
+  const auto exchange_from_other_core = [&] {
+    call_in(*client_namespace, [&] {
+      platform::pin_thread(std::span(cores).last(1));
+      expect_xdp_exchanges();
+    });
+  };
+  // Without a NAPI thread, a veth pair runs its receiver on the sender's core.
+  server.reset();
+  start_server({cores.front()});
+  exchange_from_other_core();
+  EXPECT_TRUE(server->thread.check_receive_core());
+  exchange_from_other_core();
+  EXPECT_THAT(server->thread.check_receive_core().error().message,
+              testing::HasSubstr("pin the queue's interrupt"));
+
+  server.reset();
+  run_script(*server_namespace, "ethtool -K media gro on && echo 1 >/sys/class/net/media/threaded");
+  start_server({cores.front()});
+  exchange_from_other_core();
+  EXPECT_TRUE(server->thread.check_receive_core());
+  exchange_from_other_core();
+  EXPECT_TRUE(server->thread.check_receive_core());
 }
 
 TEST_P(RealProcessXdpPathTest, FollowsAChangeOfTheGatewayBeforeEntriesExpire) {

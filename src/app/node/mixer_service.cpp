@@ -201,6 +201,7 @@ class MixerService final : public Service {
       threads_[index].start(context.platform.wrap_mix_loop(mixer_->get_mix_loop(index)), index,
                             is_pinned ? std::vector{cores[index]} : cores);
     }
+    if (xdp_program_) check_receive_cores(context.environment.scheduler);
     platform::lower_thread_priority();
     return {};
   }
@@ -243,6 +244,20 @@ class MixerService final : public Service {
         tunnel_targets_[advertised_addresses.front().port] = get_local_address(*bound_address);
     }
     return advertised_addresses;
+  }
+
+  Detached check_receive_cores(Scheduler& scheduler) {
+    constexpr Duration kCheckInterval = 1s;
+    constexpr Duration kWarningInterval = 1h;
+    for (std::vector<Time> next_warning_times(threads_.size(), Time::min());;) {
+      co_await scheduler.sleep_for(kCheckInterval);
+      for (size_t index = 0; index < threads_.size(); ++index) {
+        const Status status = threads_[index].check_receive_core();
+        if (status || scheduler.now() < next_warning_times[index]) continue;
+        log_warning("{}", status.error().message);
+        next_warning_times[index] = scheduler.now() + kWarningInterval;
+      }
+    }
   }
 
   /// Does nothing if `interface_name` is empty.

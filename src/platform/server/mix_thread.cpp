@@ -1,7 +1,10 @@
 #include "platform/server/mix_thread.h"
 
+#include <fmt/format.h>
+
 #include "base/log.h"
 #include "platform/event_loop.h"
+#include "platform/server/queue_polling.h"
 #include "platform/server/scheduling.h"
 
 namespace cuckoo::platform {
@@ -39,6 +42,7 @@ Status MixThread::enable_xdp(XdpProgram& program, uint32_t queue_index, size_t s
 
 void MixThread::start(mixer::MixLoop& mix_loop, size_t thread_index, std::vector<int> cores) {
   thread_index_ = thread_index;
+  if (cores.size() == 1) core_ = cores.front();
   thread_ = std::jthread([this, &mix_loop, cores = std::move(cores)](const std::stop_token& stop) {
     pthread_setname_np(pthread_self(), ("mix-" + std::to_string(thread_index_)).c_str());
     pin_thread(cores);
@@ -83,6 +87,27 @@ void MixThread::send_datagram(const SocketAddress& destination, ByteSpan datagra
   }
 }
 
+Status MixThread::check_receive_core() {
+  if (!xdp_socket_) return {};
+  const uint64_t previous_count =
+      std::exchange(cross_core_count_, xdp_socket_->get_cross_core_count());
+  const uint32_t previous_napi_id = std::exchange(napi_id_, xdp_socket_->get_polled_napi_id());
+  const std::string& interface_name = xdp_socket_->get_interface_name();
+  if (core_ && napi_id_ != previous_napi_id) {
+    Status status = pin_napi_thread(interface_name, napi_id_, *core_);
+    cross_core_count_ = xdp_socket_->get_cross_core_count();
+    return status;
+  }
+  if (cross_core_count_ == previous_count) return {};
+  return Error{
+      ErrorCode::kUnavailable,
+      fmt::format("queue {} of {} is served on another core than its mix thread, so a stall of "
+                  "that core conceals frames: {}",
+                  thread_index_, interface_name,
+                  core_ ? fmt::format("pin the queue's interrupt to core {}", *core_)
+                        : "set `threads` to the number of cores, and pin each queue's interrupt")};
+}
+
 void MixThread::collect_metrics(Metrics& metrics) const {
   const std::map<std::string, std::string> labels{{"thread", std::to_string(thread_index_)}};
   double receive_drop_count = 0;
@@ -99,6 +124,9 @@ void MixThread::collect_metrics(Metrics& metrics) const {
                        static_cast<double>(xdp_socket_->get_received_count()), labels});
     metrics.push_back({"cuckoo_xdp_sent_datagrams_total", "Datagrams sent through AF_XDP.",
                        static_cast<double>(xdp_socket_->get_sent_count()), labels});
+    metrics.push_back({"cuckoo_xdp_cross_core_datagrams_total",
+                       "Datagrams for which the driver ran on another core than the mix thread.",
+                       static_cast<double>(xdp_socket_->get_cross_core_count()), labels});
   }
   metrics.push_back({"cuckoo_udp_receive_drops_total",
                      "Datagrams dropped because the socket's receive buffer was full.",

@@ -24,6 +24,10 @@ class MixThread final : public DatagramSender {
 
   /// Callable from any thread after start().
   void collect_metrics(Metrics& metrics) const;
+  /// With AF_XDP, moves the queue's NAPI thread to this thread's core once the queue is known.
+  /// Fails if the driver has run on another core since the previous call. One other thread calls it
+  /// periodically after start().
+  Status check_receive_core();
 
  private:
   /// Returns the time at which it finished.
@@ -35,6 +39,11 @@ class MixThread final : public DatagramSender {
   std::array<std::unique_ptr<MediaSocket>, 2> sockets_;
   std::unique_ptr<XdpSocket> xdp_socket_;
   size_t thread_index_ = 0;
+  /// Set if the thread is pinned to one core.
+  std::optional<int> core_;
+  /// As of the last check_receive_core().
+  uint32_t napi_id_ = 0;
+  uint64_t cross_core_count_ = 0;
   clockid_t cpu_clock_{};
   std::jthread thread_;
 };

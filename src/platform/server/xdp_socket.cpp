@@ -1,6 +1,7 @@
 #include "platform/server/xdp_socket.h"
 
 #include <fmt/format.h>
+#include <sched.h>
 #include <sys/mman.h>
 #include <sys/socket.h>
 #include <xdp/xsk.h>
@@ -12,6 +13,7 @@
 #include "base/check.h"
 #include "base/prefetch.h"
 #include "base/text.h"
+#include "platform/server/queue_polling.h"
 
 namespace cuckoo::platform {
 namespace {
@@ -47,18 +49,6 @@ uint32_t count_receive_buffers(size_t mapping_bytes) {
   constexpr size_t kMaxPageBytes = 64 << 10;
   const size_t free_bytes = (mapping_bytes - kFixedBytes) / kMaxPageBytes * kMaxPageBytes;
   return std::min<size_t>(free_bytes / kBufferBytes, kMaxReceiveBufferCount);
-}
-
-/// Makes each read of the empty UDP socket `descriptor` poll its receive queue once. If the
-/// interface defers its interrupts, the mix thread is then the only one to run the driver.
-Status enable_busy_polling(int descriptor) {
-  for (const auto& [name, value] : {std::pair(SO_BUSY_POLL, 1),
-                                    {SO_PREFER_BUSY_POLL, 1},
-                                    {SO_BUSY_POLL_BUDGET, kReceiveBatchSize}}) {
-    if (setsockopt(descriptor, SOL_SOCKET, name, &value, sizeof(value)) != 0)
-      return make_errno_error("enable busy polling");
-  }
-  return {};
 }
 
 }  // namespace
@@ -101,16 +91,17 @@ Result<std::unique_ptr<XdpSocket>> XdpSocket::open(XdpProgram& program, uint32_t
   std::vector<SocketAddress> addresses;
   for (MediaSocket* udp_socket : udp_sockets) {
     const SocketAddress address = udp_socket->get_address();
+    auto polling_socket = open_polling_socket(*udp_socket, kReceiveBatchSize);
+    if (!polling_socket) return polling_socket.error();
     socket->get_family(address) = Family{
-        udp_socket, address,
+        udp_socket, std::move(*polling_socket), address,
         NextHopObserver(udp_socket->get_descriptor(), address, program.get_interface_index())};
-    if (status) status = enable_busy_polling(udp_socket->get_descriptor());
     addresses.push_back(address);
   }
   socket->program_ = &program;
   socket->queue_index_ = queue_index;
   socket->renew_credit();
-  if (status) status = program.add_socket(queue_index, addresses, socket->rings_->descriptor);
+  status = program.add_socket(queue_index, addresses, socket->rings_->descriptor);
   if (!status) return status.error();
   return socket;
 }
@@ -164,6 +155,9 @@ bool XdpSocket::receive_batch(mixer::MixLoop& mix_loop, Time poll_time) {
   // previous poll. Its stamp would add half the wake-up interval to its room's deadline.
   const Duration mean_wait =
       std::min((poll_time - std::exchange(poll_time_, poll_time)) / 2, kMaxMeanWait);
+  for (std::optional<Family>& family : families_) {
+    if (family) family->polling_socket->receive_batch(mix_loop);
+  }
   Rings& rings = *rings_;
   uint32_t first_index = 0;
   const uint32_t count = xsk_ring_cons__peek(&rings.receive, kReceiveBatchSize, &first_index);
@@ -181,7 +175,7 @@ bool XdpSocket::receive_batch(mixer::MixLoop& mix_loop, Time poll_time) {
   }
   std::array<ByteSpan, kReceiveBatchSize> datagrams;
   std::array<SocketAddress, kReceiveBatchSize> sources;
-  std::array<int64_t, kReceiveBatchSize> arrival_times_ns;
+  std::array<FrameOrigin, kReceiveBatchSize> origins;
   size_t datagram_count = 0;
   for (uint32_t index = 0; index < count; ++index) {
     const ByteSpan bytes = get_bytes(index);
@@ -189,12 +183,14 @@ bool XdpSocket::receive_batch(mixer::MixLoop& mix_loop, Time poll_time) {
     if (!frame || frame->payload.size() > kMaxDatagramBytes) continue;
     datagrams[datagram_count] = frame->payload;
     sources[datagram_count] = frame->source;
-    // redirect.bpf.c has written it over the MAC addresses.
-    std::memcpy(&arrival_times_ns[datagram_count++], bytes.data(), sizeof(int64_t));
+    std::memcpy(&origins[datagram_count++], bytes.data(), sizeof(FrameOrigin));
   }
   mix_loop.prefetch_receivers(std::span(datagrams).first(datagram_count));
+  const auto own_core_index = static_cast<uint32_t>(sched_getcpu());
+  uint64_t cross_core_count = 0;
   for (size_t index = 0; index < datagram_count; ++index) {
-    const Time time(arrival_times_ns[index] * 1ns);
+    cross_core_count += origins[index].core_index != own_core_index;
+    const Time time(static_cast<int64_t>(origins[index].arrival_time_ns) * 1ns);
     mix_loop.receive_datagram(time < poll_time ? time : poll_time - mean_wait, sources[index],
                               datagrams[index]);
   }
@@ -209,6 +205,8 @@ bool XdpSocket::receive_batch(mixer::MixLoop& mix_loop, Time poll_time) {
   xsk_ring_prod__submit(&rings.fill, count);
   renew_credit();
   received_count_.fetch_add(datagram_count, std::memory_order_relaxed);
+  if (cross_core_count != 0)
+    cross_core_count_.fetch_add(cross_core_count, std::memory_order_relaxed);
   // Peeking does not read the kernel's index while it has entries left from an earlier reading.
   return count == kReceiveBatchSize || xsk_cons_nb_avail(&rings.receive, 1) != 0;
 }
@@ -293,6 +291,14 @@ void XdpSocket::flush(Time now) {
     family->observer.read_frames(kMaxFramesPerDatagram * std::exchange(family->missed_count, 0),
                                  *next_hops_, now);
   }
+}
+
+uint32_t XdpSocket::get_polled_napi_id() const {
+  uint32_t napi_id = 0;
+  for (const std::optional<Family>& family : families_) {
+    if (family) napi_id = std::max(napi_id, get_napi_id(*family->polling_socket));
+  }
+  return napi_id;
 }
 
 uint64_t XdpSocket::get_receive_drop_count() const {

@@ -26,8 +26,8 @@ class XdpSocket {
   XdpSocket();
   ~XdpSocket();
 
-  /// Passes one batch of datagrams to `mix_loop`. Returns whether more may be waiting. Call after
-  /// reading the UDP sockets, which began at `poll_time` and polls the queue.
+  /// Passes one batch of datagrams to `mix_loop`. Returns whether more may be waiting. Polls the
+  /// queue first. `poll_time` is when the thread began to read its sockets.
   bool receive_batch(mixer::MixLoop& mix_loop, Time poll_time);
   /// Copies `datagram` into the batch, and sends the batch if it is then full.
   void queue_datagram(const SocketAddress& destination, ByteSpan datagram);
@@ -39,6 +39,13 @@ class XdpSocket {
   [[nodiscard]] uint64_t get_send_drop_count() const { return send_drop_count_; }
   [[nodiscard]] uint64_t get_received_count() const { return received_count_; }
   [[nodiscard]] uint64_t get_sent_count() const { return sent_count_; }
+  /// Datagrams for which the driver ran on another core than the mix thread.
+  [[nodiscard]] uint64_t get_cross_core_count() const { return cross_core_count_; }
+  /// Of the queue. 0 until a datagram has arrived on it.
+  [[nodiscard]] uint32_t get_polled_napi_id() const;
+  [[nodiscard]] const std::string& get_interface_name() const {
+    return program_->get_interface_name();
+  }
 
  private:
   struct Rings;
@@ -49,6 +56,7 @@ class XdpSocket {
     }
 
     MediaSocket* udp_socket;
+    std::unique_ptr<MediaSocket> polling_socket;
     SocketAddress address;
     NextHopObserver observer;
     /// Datagrams left to the UDP socket since the last flush.
@@ -90,6 +98,7 @@ class XdpSocket {
   std::atomic<uint64_t> send_drop_count_ = 0;
   std::atomic<uint64_t> received_count_ = 0;
   std::atomic<uint64_t> sent_count_ = 0;
+  std::atomic<uint64_t> cross_core_count_ = 0;
 };
 
 }  // namespace cuckoo::platform

@@ -73,14 +73,15 @@ int redirect_media(struct xdp_md* context) {
   if (!endpoint || endpoint->port == 0) return XDP_PASS;
   if (endpoint->kernel_datagram_count > 0) {
     --endpoint->kernel_datagram_count;
+    const __u32 mark = bpf_htonl(kPollingSocketMark);
+    __builtin_memcpy(ethernet->h_source, &mark, sizeof(mark));
     return XDP_PASS;
   }
   struct QueueCredit* credit = bpf_map_lookup_elem(&credits, &queue_index);
   if (!credit || credit->datagram_count == 0) return XDP_PASS;
   if (bpf_redirect_map(&sockets, queue_index, XDP_PASS) != XDP_REDIRECT) return XDP_PASS;
   --credit->datagram_count;
-  // The arrival time replaces the MAC addresses, because not every driver has room for metadata.
-  const __u64 arrival_time_ns = bpf_ktime_get_ns();
-  __builtin_memcpy(ethernet, &arrival_time_ns, sizeof(arrival_time_ns));
+  const struct FrameOrigin origin = {bpf_ktime_get_ns(), bpf_get_smp_processor_id()};
+  __builtin_memcpy(ethernet, &origin, sizeof(origin));
   return XDP_REDIRECT;
 }
