@@ -62,13 +62,14 @@ of 24.
   (`TakeLinksTest.FiguresHaveAGapThatEndsHalfASecondBeforeACrash`). That costs up to three more requests a second to each peer. Expected failure: `TakeLinksTest.FiguresOmitAGapJustBeforeACrash`.
 - On several hosts, all violations of `alignment` were in one shard, whose mixes had shrunk to 32 bytes. A simulated quartet behind a downlink of 50 kbit/s repeats them: 9,935 in 10,281 cases,
   and 5 of `mix_complete` for noise in an empty seat's band. The markers do not survive that bitrate, but voices do: such a mix matches the sum of its voices at no offset, by 12 to 15 dB with both engines
-  (`MixEngineTest.SmallestMixStaysAligned`). Expected failure: `SlowExpectedFailureTest.Wrong42MarkersInMixesOfAReducedBitrate`.
+  (`MixEngineTest.SmallestMixStaysAligned`).
   An attempt to judge those mixes by their voices failed. A prototype subtracted the other voices from 668 decoded mixes of 32 bytes, which match their sum by only 5.6 dB, and searched 30 ms for each voice.
   A note repeats with its pitch, so in single frames the best fit was over 10 ms off in 865 of 1,961 correct cases. A threshold without false alarms missed 97% of planted offsets of 12 ms, and 83% of those of 20 ms.
   Windows of 5 frames missed 18% of the former, and windows of 25 none. But the promise is a maximum over frames, and such a window would hide a few misplaced ones, so the checker stays too strict.
   The false violations of `mix_complete` have no test, because a run has so few that it would depend on chance.
 - That shard's load generator was up to 637 ms late, more than a seek's notice period, which seemed to explain its violations of `seek_position`. But in three network namespaces, ten pauses of
   one shard for 0.7, 0.8 or 1.2 s gave none in 1,221 cases. The few violations of `mix_complete` in runs with taps are not traced either.
+  [A later entry](bug-WRONG-42-violations-on-several-hosts.md) closes these last two items.
 
 ## Outcome for files, passes and link figures
 
