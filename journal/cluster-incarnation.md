@@ -2,7 +2,7 @@
 
 **Problem.** Nodes inferred whether an empty or older etcd meant a new cluster, a loss or a restore, and repaired it by themselves. Each inference
 had a timer (1.5 s, 5 s, 6 s, 100 ms) or a witness (marker files, map ancestry, the indexers' former copies), and each had a known wrong
-answer: WRONG-6, WRONG-38, WRONG-77 and WRONG-82, with 13 expected failures among the tests.
+answer: WRONG-6, WRONG-38, WRONG-77 and WRONG-82.
 
 **Rule.** A node uses etcd only while it holds the node's cluster with all that the node has seen of it. Otherwise etcd counts as down, a state that
 every caller already handles. One class, `EtcdGuard`, enforces that below all other code. [docs/etcd.md](../docs/etcd.md#incarnations) has the protocol.
@@ -25,16 +25,18 @@ every caller already handles. One class, `EtcdGuard`, enforces that below all ot
 [cluster_incarnation.pml](../models/cluster_incarnation.pml) failed on the first design, in which the new incarnation was the highest known plus one.
 A recovery that no store had recorded could take number 3, and the next one, after another loss, number 2. A backup of the first then passed for the newest.
 So the stores record the number before the incarnation begins, as in the first phase of Paxos. A random id tells equal numbers apart, which rolled-back disks can still cause.
-The corrected model has 4.1 million states, and each of seven planted faults fails.
+The corrected model has 2.9 million states, and each of seven planted faults fails.
 
 ## Wrong guesses
 
+- Any take on the stores above the record's sequence was taken for proof of a backup. A capture fence precedes its commit, so it can name a take that never began. Only a take with a singer counts (found by reading; no test).
 - A store first promised only "no less". A second recovery through stores that had missed the first then repeated its number, and a mixer that had seen the first stopped the cluster again. A new recovery now gets a higher one.
 - Confirming etcd only on a request made a coordinator that was later cut from the stores refuse the event feed (`ErasureTest.UnavailableMeansNoEffect`). It now confirms as soon as it is connected.
 - Confirming only for room lists, events and erasures missed `GET /v1/rooms/ID`, which showed a closed room's record from the backup. All record reads behind the API now wait.
 
 ## Costs
 
+- The code under src/ grew by 725 lines without tests: 918 were deleted, and the guard, the two commands and the confirmation added 1,643.
 - One comparison in each etcd transaction, and one more watch per node. Not measured.
 - A lost room is not placed again while its stores lack a quorum. It used to be, after 100 ms.
 - A coordinator that restarts while most present stores are down answers nothing from room records until they return or count as absent.
