@@ -51,4 +51,4 @@ failure.
 No recovery can pass both that test and `SpoolTest.APowerLossDuringATakeIsAnErrorAndDeclaresNothing`. Their runs are equal up to the last sync, so in any format
 they leave the same files, and the device is offline. The second then captures 15 more frames, and its stem must not be complete.
 
-**Outcome.** An unknown end is now reported as such, with `CUCKOO_UNKNOWN_OUTCOME`, and the exit record is no longer written. See [the rule](spool-unknown-outcome.md). Test: `SpoolTest.AKillAndARebootReportAnUnknownEndAndNoLoss`.
+**Outcome.** An unknown end is now reported as such, with `CUCKOO_UNKNOWN_OUTCOME`. See [the rule](spool-unknown-outcome.md). Test: `SpoolTest.APowerLossAfterTheLastFrameReportsAnUnknownEndAndNoLoss`.

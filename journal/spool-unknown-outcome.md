@@ -8,7 +8,7 @@ Two mechanisms made the first rarer and the count closer, and neither saved a fr
 | Mechanism | Decision |
 |---|---|
 | The copy in `/dev/shm` | Kept. It is the only copy of the frames while the disk is full, read-only or hung |
-| The exit record: a robust futex and an idle thread per log | No longer written, but still read. **Cost:** on Linux, a kill without usable shared memory, or followed by a reboot before the upload, leaves the stem incomplete, as it always did on other systems. The spool's filesystem can be remounted read-only again |
+| The exit record: a robust futex and an idle thread per log | Kept. Deleting it was tried and reverted: a kill followed by an orderly reboot, or with a full `/dev/shm`, then left a stem incomplete whose end can be known |
 | Counters in file names | Deleted. With neither copy writable, the app gets `CUCKOO_EVENT_SPOOL_ERROR` while it can still act, and the end is unknown after a kill |
 
 **Counting.** Options for the frames that a checkpoint declares and the log lacks:

@@ -6,7 +6,6 @@ import pytest
 
 from support.api import FRAME_RATE, count_frames
 from support.app import SHARED_MEMORY, fill_filesystem
-from support.polling import wait_until
 from support.sandbox import make_strace_command
 
 
@@ -15,12 +14,6 @@ def check_upload_completes_take(device, room, frame_count):
     assert outcome["result"] == "OK"
     assert outcome["abandoned_frame_count"] == outcome["unsaved_frame_count"] == 0
     assert count_frames(room.wait_for_take(is_complete=True)) == frame_count
-
-
-def check_upload_saves_every_frame_without_an_end(device, room, frame_count):
-    assert device.upload_spool()["result"] == "UNKNOWN_OUTCOME"
-    wait_until(lambda: count_frames(room.wait_for_take()) == frame_count, "every frame")
-    assert not room.wait_for_take()["is_complete"]
 
 
 def check_upload_reports_unknown_end(device, room, frame_count):
@@ -55,10 +48,7 @@ def test_kill_with_one_full_filesystem_loses_nothing(device, room, full_filesyst
         if full_filesystem == "disk":
             faults.enter_context(fill_filesystem(device.disk))
         frame_count = sing_offline_until_killed(device, room, app)
-    if full_filesystem == "disk":
-        check_upload_completes_take(device, room, frame_count)
-    else:
-        check_upload_saves_every_frame_without_an_end(device, room, frame_count)
+    check_upload_completes_take(device, room, frame_count)
 
 
 def test_kill_with_a_hung_disk_loses_nothing(device, room):
@@ -69,10 +59,10 @@ def test_kill_with_a_hung_disk_loses_nothing(device, room):
     check_upload_completes_take(device, room, frame_count)
 
 
-def test_kill_and_orderly_reboot_lose_nothing_and_leave_the_end_unknown(device, room):
+def test_kill_and_orderly_reboot_lose_nothing(device, room):
     frame_count = device.fill_spool(room, is_killed=True)
     device.reboot()
-    check_upload_saves_every_frame_without_an_end(device, room, frame_count)
+    check_upload_completes_take(device, room, frame_count)
 
 
 def test_kill_with_a_hung_disk_and_a_reboot_reports_an_unknown_end(device, room):

@@ -19,7 +19,6 @@ constexpr size_t kRecordHeaderBytes = kRecordMarker.size() + 9;
 /// Holds a declaration of kMaxDeclaredRanges. It also bounds the work per damaged record.
 constexpr size_t kMaxBodyBytes = 96 << 10;
 constexpr size_t kLogIdDigits = 16;
-constexpr size_t kExitRecordBytes = kExitRecordSlots * sizeof(uint32_t);
 
 uint32_t compute_record_checksum(uint64_t log_id, uint8_t type, ByteSpan body) {
   const auto size = static_cast<uint32_t>(body.size());
@@ -108,19 +107,22 @@ std::optional<uint32_t> find_marked_slot(std::string_view content) {
   return std::ranges::find(slots, kMarkedExitSlot) - slots.begin();
 }
 
-void parse_obsolete_file(const SpoolFile& file, std::map<uint64_t, RecoveredLog>& logs) {
+/// Ignores `file` unless it is an exit record or a backlog file.
+void parse_auxiliary_file(const SpoolFile& file, std::map<uint64_t, RecoveredLog>& logs) {
   uint64_t log_id = 0;
   std::from_chars(file.name.data(), file.name.data() + file.name.size(), log_id, 16);
-  const bool is_exit_record = file.name == fmt::format("{:016x}-exit", log_id);
-  if (!is_exit_record && !file.name.starts_with(fmt::format("{:016x}-backlog-", log_id))) return;
+  if (file.name.starts_with(fmt::format("{:016x}-backlog-", log_id)))
+    logs[log_id].obsolete_names.push_back(file.name);
+  if (file.name != format_exit_record_name(log_id)) return;
   RecoveredLog& log = logs[log_id];
-  log.obsolete_names.push_back(file.name);
-  if (!is_exit_record) return;
+  log.has_exit_record = true;
   log.exit_slot = find_marked_slot(file.content);
   if (!file.read_status) log.read_status = file.read_status;
 }
 
 }  // namespace
+
+std::string format_exit_record_name(uint64_t log_id) { return fmt::format("{:016x}-exit", log_id); }
 
 std::string format_file_name(uint64_t log_id, uint32_t file_index, bool is_volatile) {
   return fmt::format("{:016x}-{:08x}{}", log_id, file_index, is_volatile ? kVolatileSuffix : "");
@@ -152,7 +154,7 @@ std::map<uint64_t, RecoveredLog> parse_logs(const std::vector<SpoolFile>& files,
   std::map<uint64_t, RecoveredLog> logs;
   for (const SpoolFile& file : files) {
     if (const auto key = parse_file_name(file.name)) sorted_files[*key] = &file;
-    parse_obsolete_file(file, logs);
+    parse_auxiliary_file(file, logs);
   }
   for (const auto& [key, file] : sorted_files) {
     if (is_cancelled()) return {};

@@ -22,15 +22,17 @@
 //
 // A log has two copies. The volatile one has the newest checkpoints, and every frame that the disk
 // has not synced. A disk that stops accepting writes holds the same records as after a kill, so
-// they do not show where an unfinished capture ended. The marker does.
+// they do not show where an unfinished capture ended. The marker and the exit record do.
 //
 // The empty file with index ffffffff is the marker. It exists only while its copy has every record.
 // Only the volatile copy gets one.
 //
+// The exit record, "<log id>-exit", is on the disk and has 256 u32 slots. When the run ends, the
+// slot of the log's position, modulo 256, becomes kMarkedExitSlot. None does while that position
+// is 256 or more ahead of the synced one.
+//
 // Earlier releases also wrote the following, which are deleted with their log.
 // - A marker on the disk. A symbolic link of that name is no marker.
-// - The exit record, "<log id>-exit", which has 256 u32 slots. When the run ended, the slot of the
-//   log's position, modulo 256, became kMarkedExitSlot if the disk was less than 256 behind.
 // - Empty files whose names start with "<log id>-backlog-".
 
 namespace cuckoo::spool {
@@ -39,6 +41,8 @@ namespace cuckoo::spool {
 inline constexpr size_t kMaxFileBytes = 256 << 20;
 inline constexpr uint32_t kMarkerFileIndex = UINT32_MAX;
 inline constexpr uint32_t kExitRecordSlots = 256;
+inline constexpr size_t kExitRecordBytes = kExitRecordSlots * sizeof(uint32_t);
+/// Linux's FUTEX_OWNER_DIED.
 inline constexpr uint32_t kMarkedExitSlot = 1 << 30;
 
 /// Rises with each frame of a take, and with each take that a log of unknown takes excludes.
@@ -46,6 +50,7 @@ inline uint64_t get_log_position(const pb::SpoolCheckpoint& checkpoint) {
   return checkpoint.take_number() + checkpoint.captured_frame_count();
 }
 
+std::string format_exit_record_name(uint64_t log_id);
 std::string format_file_name(uint64_t log_id, uint32_t file_index, bool is_volatile = false);
 bool is_marker_name(std::string_view name);
 
@@ -77,9 +82,10 @@ struct RecoveredLog {
 
   RecoveredCopy disk_copy;
   RecoveredCopy volatile_copy;
+  bool has_exit_record = false;
   /// The marked slot of the exit record.
   std::optional<uint32_t> exit_slot;
-  /// Of the exit record and the backlog files.
+  /// Of the backlog files.
   std::vector<std::string> obsolete_names;
   /// The first frame that only the volatile copy has.
   std::optional<Stamp> first_volatile_stamp;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -38,6 +39,9 @@ class SpoolStorage {
   virtual Future<Status> prepare_file(const std::string& name) {
     return append_to_file(name, "", false);
   }
+  /// Creates an exit record if needed, and chooses the slot, or none, that is marked in it if the
+  /// app ends before the next call. Does nothing if the storage has no such mechanism.
+  virtual void set_exit_slot(const std::string& /*name*/, std::optional<uint32_t> /*slot_index*/) {}
   /// The recent size of the files that other running apps have in the same spool.
   virtual size_t get_foreign_byte_count() { return 0; }
   virtual void remove_file(const std::string& name) = 0;

@@ -51,8 +51,21 @@ class FillingStorage final : public MemoryStorage {
     }
     return recovered;
   }
+  void set_exit_slot(const std::string& name, std::optional<uint32_t> slot_index) override {
+    exit_slots[name] = slot_index;
+  }
   size_t get_foreign_byte_count() override { return foreign_byte_count; }
+  /// The app is killed, the kernel writes its exit records, and the device reboots.
+  void reboot_in_order() {
+    for (const auto& [name, slot_index] : std::exchange(exit_slots, {})) {
+      std::array<uint32_t, kExitRecordSlots> slots{};
+      if (slot_index) slots.at(*slot_index) = kMarkedExitSlot;
+      files[name] = as_string_view(get_object_bytes(slots));
+    }
+    remove_volatile_files();
+  }
   void remove_file(const std::string& name) override {
+    exit_slots.erase(name);
     // As in a spool directory, the removal of a volatile marker does not wait for the disk.
     if (disk_fault != DiskFault::kHung || (is_volatile(name) && is_marker_name(name)))
       MemoryStorage::remove_file(name);
@@ -73,6 +86,7 @@ class FillingStorage final : public MemoryStorage {
   /// If set, gives the result of each append to the disk.
   std::function<Future<Status>()> wait_for_disk;
   std::string unreadable_name;
+  std::map<std::string, std::optional<uint32_t>> exit_slots;
 };
 
 struct SpoolErrorRecorder final : FrameObserver {
@@ -497,27 +511,65 @@ TEST_F(SpoolTest, APowerLossDuringATakeIsAnErrorAndDeclaresNothing) {
   EXPECT_FALSE(is_stem_complete());
 }
 
-TEST_F(SpoolTest, AnExitRecordOfAnEarlierReleaseProvesTheEndOnlyIfItsSlotMatches) {
-  for (const uint32_t slot_offset : {0, 1}) {
+TEST_F(SpoolTest, AKillAndAnOrderlyRebootLoseNothing) {
+  for (const uint32_t offline_frame_count : {0, 7, 2000}) {
     frame_count = 0;
+    stem.clear();
     declaration.Clear();
     begin_take();
-    capture_frames(107);
-    storage.remove_volatile_files();
-    std::array<uint32_t, kExitRecordSlots> slots{};
-    slots.at(kTakeId.number + frame_count + slot_offset) = kMarkedExitSlot;
-    storage.files["0000000000000066-exit"] = as_string_view(get_object_bytes(slots));
-    storage.files["0000000000000066-backlog-0-0-0-0.volatile"] = "";
+    capture_frames(1500, 10);
+    capture_frames(offline_frame_count);
+    storage.reboot_in_order();
     launch_app();
-    EXPECT_EQ(static_cast<bool>(wait_for_uploads().totals.loss), slot_offset == 0);
-    EXPECT_EQ(is_stem_complete(), slot_offset == 0);
+    EXPECT_TRUE(wait_for_uploads().totals.loss);
+    EXPECT_EQ(stem.size(), frame_count);
+    EXPECT_TRUE(is_stem_complete());
+  }
+}
+
+TEST_F(SpoolTest, DeclaresUnknownTakesAfterAKillAndAnOrderlyReboot) {
+  launch_app();
+  spool->open_unknown_takes({kTakeId.room_id, 1}, 99, "token");
+  storage.reboot_in_order();
+  launch_app();
+  EXPECT_TRUE(wait_for_uploads().totals.loss);
+  EXPECT_TRUE(is_stem_complete());
+}
+
+TEST_F(SpoolTest, AnExitRecordDeclaresNothingIfTheDiskLacksFrames) {
+  for (const uint32_t lost_count :
+       {1U, kExitRecordSlots - 1, kExitRecordSlots, 2 * kExitRecordSlots}) {
+    frame_count = 0;
+    stem.clear();
+    begin_take();
+    capture_frames(100);
+    storage.disk_fault = FillingStorage::DiskFault::kHung;
+    capture_frames(lost_count);
+    storage.disk_fault = {};
+    storage.reboot_in_order();
+    launch_app();
+    EXPECT_TRUE(wait_for_uploads().totals.loss.has_error(ErrorCode::kUnknownOutcome));
+    EXPECT_EQ(stem.size(), 100);
+    EXPECT_EQ(declaration.version(), 0);
   }
 }
 
 TEST_F(SpoolTest, AnExitRecordWithoutItsLogIsNoLoss) {
-  storage.files["0000000000000066-exit"] = "";
+  begin_take();
+  storage.files.clear();
+  storage.reboot_in_order();
   launch_app();
   EXPECT_TRUE(wait_for_uploads().totals.loss);
+}
+
+TEST_F(SpoolTest, DeletesTheBacklogFileOfAnEarlierReleaseWithItsLog) {
+  begin_take();
+  capture_frames(107);
+  storage.files["0000000000000066-backlog-0-0-0-0.volatile"] = "";
+  launch_app();
+  EXPECT_TRUE(wait_for_uploads().totals.loss);
+  EXPECT_TRUE(is_stem_complete());
+  EXPECT_THAT(storage.files, testing::IsEmpty());
 }
 
 TEST_F(SpoolTest, GivesUpAMissedTakeAfterTheUploadPeriodOfItsRun) {
@@ -531,7 +583,7 @@ TEST_F(SpoolTest, GivesUpAMissedTakeAfterTheUploadPeriodOfItsRun) {
   EXPECT_TRUE(wait_for_uploads().totals.loss);
 }
 
-TEST_F(SpoolTest, AKillAndARebootReportAnUnknownEndAndNoLoss) {
+TEST_F(SpoolTest, APowerLossAfterTheLastFrameReportsAnUnknownEndAndNoLoss) {
   begin_take();
   capture_frames(107);
   storage.remove_volatile_files();
@@ -874,8 +926,7 @@ TEST_F(SpoolTest, TheCheckpointsOfATakeWithManyGapsLeaveTheSpaceToItsFrames) {
       storage.disk_fault = index % 200 >= 100 && index % 200 < 130 ? fault : kNone;
       capture_frames(5);
     }
-    spool->close_logs();
-    storage.remove_volatile_files();
+    storage.reboot_in_order();
     fail_uploads(ErrorCode::kUnavailable);
     const size_t file_count = storage.files.size();
     for (int launch_count = 0; launch_count < 10; ++launch_count) launch_app();
@@ -901,7 +952,7 @@ TEST_F(SpoolTest, CheckpointsGetNoFilesOfTheirOwnWhileASyncIsPending) {
 
 TEST_F(SpoolTest, CheckpointsOnASlowDiskLeaveTheSpaceToTheFrames) {
   options.max_bytes = 1500 << 10;
-  for (const std::string_view ending : {"kill", "power loss", "close"}) {
+  for (const std::string_view ending : {"kill", "reboot", "power loss", "close"}) {
     SCOPED_TRACE(ending);
     frame_count = 0;
     stem.clear();
@@ -910,6 +961,7 @@ TEST_F(SpoolTest, CheckpointsOnASlowDiskLeaveTheSpaceToTheFrames) {
     begin_take();
     for (int index = 0; index < 1000; ++index, ++frame_count) capture_frames(5);
     if (ending == "close") spool->close_logs();
+    if (ending == "reboot") storage.reboot_in_order();
     if (ending != "kill") storage.remove_volatile_files();
     storage.wait_for_disk = nullptr;
     launch_app();

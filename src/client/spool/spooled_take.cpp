@@ -175,7 +175,7 @@ void SpooledTake::add_frame(Stamp stamp, ByteSpan payload) {
   end_stamp_ = {stamp.segment, stamp.frame_index + 1};
   checkpoint_.set_captured_frame_count(checkpoint_.captured_frame_count() + 1);
   has_changed_ = true;
-  if (log_ && !is_recovered_) log_->append_frames(frames_);
+  if (log_ && !is_recovered_) log_->append_frames(frames_, checkpoint_);
   check_durability();
 }
 

@@ -59,8 +59,8 @@ class LogCopy : public std::enable_shared_from_this<LogCopy> {
   /// the copy must have all of them.
   [[nodiscard]] bool can_defer_checkpoint(const std::deque<PendingFrame>& frames,
                                           const pb::SpoolCheckpoint& checkpoint) const;
-  /// Syncs the frames without a checkpoint.
-  void defer_checkpoint();
+  /// Syncs the frames without `checkpoint`.
+  void defer_checkpoint(const pb::SpoolCheckpoint& checkpoint);
   [[nodiscard]] bool has_deferred_checkpoint() const { return has_deferred_checkpoint_; }
   [[nodiscard]] bool has_pending_sync() const { return unsynced_checkpoint_count_ > 0; }
   [[nodiscard]] bool is_stalled() const {
@@ -72,6 +72,9 @@ class LogCopy : public std::enable_shared_from_this<LogCopy> {
   [[nodiscard]] bool is_behind() const { return is_behind_; }
   /// True if no checkpoint has been synced since a failure.
   [[nodiscard]] bool has_failed() const { return first_retry_index_.has_value(); }
+  /// A recovery from intact files reaches at least this position.
+  [[nodiscard]] uint64_t get_synced_position() const { return synced_position_.value_or(0); }
+  [[nodiscard]] bool is_end_synced() const { return last_checkpoint_append_.is_final; }
   /// Forgets every file, and appends the names to `names`.
   void release_files(std::vector<std::string>& names);
 
@@ -81,7 +84,8 @@ class LogCopy : public std::enable_shared_from_this<LogCopy> {
     Stamp end_stamp;                     ///< Follows the frames of this and all earlier appends.
     std::optional<Stamp> pending_stamp;  ///< That of the checkpoint, if there is one.
     uint64_t earlier_failure_count = 0;
-    bool is_checkpoint = false;  ///< Even a deferred one.
+    std::optional<uint64_t> position;  ///< That of the checkpoint, even a deferred one.
+    bool is_final = false;
   };
 
   void write_records(const std::deque<PendingFrame>& frames, const pb::SpoolCheckpoint* checkpoint,
@@ -109,6 +113,7 @@ class LogCopy : public std::enable_shared_from_this<LogCopy> {
   Stamp unwritten_stamp_;
   Stamp synced_end_;
   Stamp skipped_end_;
+  std::optional<uint64_t> synced_position_;
   uint64_t written_checkpoint_position_ = 0;
   /// Includes deferred ones.
   size_t unsynced_checkpoint_count_ = 0;
@@ -143,13 +148,13 @@ bool LogCopy::can_defer_checkpoint(const std::deque<PendingFrame>& frames,
          checkpoint.ByteSizeLong() > new_frame_count * kMaxCheckpointBytesPerFrame;
 }
 
-void LogCopy::defer_checkpoint() {
+void LogCopy::defer_checkpoint(const pb::SpoolCheckpoint& checkpoint) {
   has_deferred_checkpoint_ = true;
   if (is_volatile_) return;
   start_append({.file_index = files_.back().index,
                 .end_stamp = unwritten_stamp_,
                 .earlier_failure_count = failure_count_,
-                .is_checkpoint = true},
+                .position = get_log_position(checkpoint)},
                "", true);
 }
 
@@ -183,9 +188,11 @@ void LogCopy::write_records(const std::deque<PendingFrame>& frames,
   if (checkpoint != nullptr) {
     append_checkpoint_record(id_, *checkpoint, bytes);
     append.pending_stamp = {checkpoint->pending_segment(), checkpoint->pending_frame_index()};
-    append.is_checkpoint = true;
-    written_checkpoint_position_ = get_log_position(*checkpoint);
+    append.position = get_log_position(*checkpoint);
+    append.is_final = checkpoint->is_final();
+    written_checkpoint_position_ = *append.position;
     has_deferred_checkpoint_ = false;
+    if (!synced_position_) synced_position_ = append.position;
     const size_t full_byte_count = has_space() ? kFullFileBytes : kFullFileBytesAtLimit;
     needs_new_file_ = !is_volatile_ && file.byte_count + bytes.size() >= full_byte_count;
   }
@@ -197,7 +204,7 @@ void LogCopy::write_records(const std::deque<PendingFrame>& frames,
 }
 
 void LogCopy::start_append(const Append& append, std::string bytes, bool requires_sync) {
-  if (append.is_checkpoint) ++unsynced_checkpoint_count_;
+  if (append.position) ++unsynced_checkpoint_count_;
   space_.storage
       .append_to_file(format_file_name(id_, append.file_index, is_volatile_), std::move(bytes),
                       requires_sync)
@@ -207,11 +214,12 @@ void LogCopy::start_append(const Append& append, std::string bytes, bool require
 }
 
 void LogCopy::finish_append(const Append& append, const Status& status) {
-  if (append.is_checkpoint) --unsynced_checkpoint_count_;
+  if (append.position) --unsynced_checkpoint_count_;
   if (append.earlier_failure_count != failure_count_ || files_.empty()) return;
   if (!status) return handle_failure(status);
-  if (!append.is_checkpoint) return;
+  if (!append.position) return;
   synced_end_ = append.end_stamp;
+  synced_position_ = append.position;
   if (!append.pending_stamp) return;
   first_retry_index_.reset();
   if (!is_behind_) create_marker();
@@ -290,15 +298,21 @@ void LogCopy::remove_file(const LogFile& file) {
 
 TakeLog::TakeLog(LogSpace& space, uint64_t id, const RecoveredLog* recovered)
     : space_(space),
+      exit_record_name_(format_exit_record_name(id)),
+      is_recovered_(recovered != nullptr),
+      has_exit_record_(recovered != nullptr && recovered->has_exit_record),
       disk_copy_(std::make_shared<LogCopy>(space, id, false, recovered)),
       volatile_copy_(std::make_shared<LogCopy>(space, id, true, recovered)) {
+  if (has_exit_record_) space_.used_bytes += kExitRecordBytes;
   if (recovered != nullptr) obsolete_names_ = recovered->obsolete_names;
 }
 
-void TakeLog::append_frames(const std::deque<PendingFrame>& frames) {
+void TakeLog::append_frames(const std::deque<PendingFrame>& frames,
+                            const pb::SpoolCheckpoint& checkpoint) {
   for (LogCopy* copy : {volatile_copy_.get(), disk_copy_.get()}) {
     if (!copy->is_behind()) copy->append_records(frames, nullptr);
   }
+  update_exit_record(checkpoint);
 }
 
 void TakeLog::append_checkpoint(const std::deque<PendingFrame>& frames,
@@ -306,11 +320,29 @@ void TakeLog::append_checkpoint(const std::deque<PendingFrame>& frames,
   volatile_copy_->skip_synced_frames(*disk_copy_);
   for (LogCopy* copy : {volatile_copy_.get(), disk_copy_.get()}) {
     if (disk_copy_->has_pending_sync() && copy->can_defer_checkpoint(frames, checkpoint)) {
-      if (has_changed) copy->defer_checkpoint();
+      if (has_changed) copy->defer_checkpoint(checkpoint);
     } else if (has_changed || copy->is_behind() || copy->has_deferred_checkpoint()) {
       copy->append_records(frames, &checkpoint);
     }
   }
+  update_exit_record(checkpoint);
+}
+
+void TakeLog::update_exit_record(const pb::SpoolCheckpoint& checkpoint) {
+  if (is_recovered_ || (checkpoint.is_final() && !has_exit_record_)) return;
+  if (disk_copy_->is_end_synced()) return remove_exit_record();
+  if (!std::exchange(has_exit_record_, true)) space_.used_bytes += kExitRecordBytes;
+  const uint64_t position = get_log_position(checkpoint);
+  std::optional<uint32_t> slot_index;
+  if (position - disk_copy_->get_synced_position() < kExitRecordSlots)
+    slot_index = position % kExitRecordSlots;
+  space_.storage.set_exit_slot(exit_record_name_, slot_index);
+}
+
+void TakeLog::remove_exit_record() {
+  if (!std::exchange(has_exit_record_, false)) return;
+  space_.used_bytes -= kExitRecordBytes;
+  space_.storage.remove_file(exit_record_name_);
 }
 
 Status TakeLog::check_durability() const {
@@ -321,6 +353,7 @@ Status TakeLog::check_durability() const {
 }
 
 void TakeLog::remove_files() {
+  remove_exit_record();
   for (const std::string& name : std::exchange(obsolete_names_, {}))
     space_.storage.remove_file(name);
   std::vector<std::string> names;

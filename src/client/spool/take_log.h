@@ -34,8 +34,8 @@ class TakeLog {
   /// Continues `recovered`, the log of an ended run, or starts a new log if that is null.
   TakeLog(LogSpace& space, uint64_t id, const RecoveredLog* recovered = nullptr);
 
-  /// Appends the newest frames to each copy whose last append succeeded.
-  void append_frames(const std::deque<PendingFrame>& frames);
+  /// Appends the newest frames to each copy whose last append succeeded. `checkpoint` counts them.
+  void append_frames(const std::deque<PendingFrame>& frames, const pb::SpoolCheckpoint& checkpoint);
   /// Appends the frames that a copy lacks, as far as the space allows, then `checkpoint`, and
   /// syncs. Unless `has_changed`, it skips a copy that is up to date.
   void append_checkpoint(const std::deque<PendingFrame>& frames,
@@ -45,7 +45,14 @@ class TakeLog {
   [[nodiscard]] Status check_durability() const;
 
  private:
+  void update_exit_record(const pb::SpoolCheckpoint& checkpoint);
+  void remove_exit_record();
+
   LogSpace& space_;
+  const std::string exit_record_name_;
+  /// The exit record of a recovered log describes the ended run, and does not change.
+  const bool is_recovered_;
+  bool has_exit_record_;
   std::vector<std::string> obsolete_names_;
   std::shared_ptr<LogCopy> disk_copy_;
   std::shared_ptr<LogCopy> volatile_copy_;

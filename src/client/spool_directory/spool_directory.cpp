@@ -6,11 +6,11 @@
 #include <atomic>
 #include <map>
 #include <set>
-#include <thread>
 
 #include "base/text.h"
 #include "client/spool/spool_format.h"
 #include "client/spool_directory/disk_queue.h"
+#include "client/spool_directory/exit_record.h"
 #include "client/spool_directory/spool_subdirectory.h"
 
 namespace cuckoo::spool {
@@ -90,6 +90,7 @@ class DirectoryStorage final : public SpoolStorage {
 
   ~DirectoryStorage() override {
     for (const auto& subdirectory : subdirectories_) subdirectory->mark_draining();
+    queue_.queue_task([records = std::move(exit_records_)] {});
     // The locks must outlast the queued operations.
     queue_.queue_task([subdirectories = std::move(subdirectories_)] {});
   }
@@ -144,6 +145,17 @@ class DirectoryStorage final : public SpoolStorage {
     return queue_.queue_write(create_file, {});
   }
 
+  void set_exit_slot(const std::string& name, std::optional<uint32_t> slot_index) override {
+    std::shared_ptr<ExitRecord>& record = exit_records_[name];
+    if (!record) {
+      record = std::make_shared<ExitRecord>();
+      // Without the file, only the volatile copy shows where the capture ended.
+      queue_.queue_write(std::bind_front(&ExitRecord::create_file, record, get_file_path(name)),
+                         {});
+    }
+    record->set_slot(slot_index);
+  }
+
   size_t get_foreign_byte_count() override {
     if (const Time now = platform::read_monotonic_clock(); now >= next_scan_time_) {
       next_scan_time_ = now + kUsageScanInterval;
@@ -157,6 +169,10 @@ class DirectoryStorage final : public SpoolStorage {
   }
 
   void remove_file(const std::string& name) override {
+    if (auto entry = exit_records_.extract(name)) {
+      entry.mapped()->set_slot(std::nullopt);
+      queue_.queue_task([record = std::move(entry.mapped())] {});
+    }
     volatile_files_.erase(name);
     if (name.ends_with(kVolatileSuffix) && is_marker_name(name)) {
       // It must be gone before the next frame is captured, even if the disk hangs.
@@ -265,6 +281,8 @@ class DirectoryStorage final : public SpoolStorage {
   std::vector<SpoolFile> recovered_files_;
   /// By name, the current and the prepared file of each log.
   std::map<std::string, std::shared_ptr<OpenFile>> volatile_files_;
+  /// By name. Destroyed by tasks of `queue_`, because that waits for the disk.
+  std::map<std::string, std::shared_ptr<ExitRecord>> exit_records_;
   DiskQueue queue_;
 };
 
