@@ -224,13 +224,13 @@ It can be a unit test of the faulty rule, and need not repeat the script's scena
 | `store/take_revised_event_late.py` | MISS-30 | Covered by `SealerCrash.RevisionKeyIsDeletedWithin30SecondsOfTheUpload` |
 | `operator/up_deletes_foreign_client_file.py` | MISS-31 | Covered by `RealProcessUpTest.ReplacesAndRemovesOnlyItsOwnClientFile` |
 | `operator/start_afresh_keeps_takes.py` | MISS-32 | Covered by `Trust.OperatorCanStartAfreshOnEmptyDirectories` |
-| `gap_on_recorded_links.toml` | MISS-39 | Covered by `SlowExpectedFailureTest.Miss39GapBehindADelaySpikeThatDrainsSlowly` |
+| `gap_on_recorded_links.toml` | MISS-39 | Covered by `SlowPromisedLimitTest.GapBehindADelaySpikeThatDrainsSlowly` |
 | `history/large_rack_has_no_standbys.py` | MISS-40 | Covered by `PeerSet.EveryMixerOfALargeRackHasTwoPeersInOtherRacks` |
 | `history/tunnel_singer_silent_in_drain.py` | MISS-41 | Covered by `SingingRoom.DrainWaitsForAMemberWhoIsSlowToReachTheTarget` |
 | `operator/corrupt_chunks_raise_no_alert.py` | MISS-43 | Covered by `Fault.TruncatedChunkIsCountedWhetherARepairOrAReadReplacesIt` |
 | `operator/failed_start_consumes_accept_data_loss.py` | MISS-45 | Covered by `RealProcessCommandTest.StoreThatFailsToStartKeepsItsAcceptDataLossFile` |
 | `history/commands_fail_in_empty_room_failover.py` | MISS-47 | Covered by `RoomWithoutConnectedMembersTest.CommandAppliesWithinTwoSecondsOfACrash` |
-| `history/slow_etcd_cut_in_large_cluster.py` | MISS-48 | Covered by `SlowExpectedFailureTest.Miss48PrimaryCutFromEtcdInALargeCluster` |
+| `history/slow_etcd_cut_in_large_cluster.py` | MISS-48 | Covered by `SlowControlPlaneLimitTest.PrimaryCutFromEtcdInALargeCluster` |
 | `operator/corrupt_index_ends_drain.py` | MISS-49 | Covered by `Placement.QuarantineDoesNotEndADrain` |
 | `history/standby_stays_in_primary_rack.py` | MISS-50 | Covered by `Admission.StandbysLeaveTheRackOfANewPrimary` |
 | `mixer/muted_singer_on_slow_uplink.py` | MISS-51 | Tool: `measure_backlog_after_late_mute.py` (the bug is back since 6815ff5c) |
@@ -250,14 +250,14 @@ It can be a unit test of the faulty rule, and need not repeat the script's scena
 | `history/last_mixer_stops_saving_without_etcd.py` | MISS-70 | Covered by `SaveFenceTest.PrimarySavesWithoutEtcdAfterBothStandbysCrashAndTwoStoresRestart` |
 | `history/full_queue_taken_for_longer_route.py` | MISS-73 | Covered by `ClientLinkTest.AFullQueueThatWasTakenForALongerRouteLowersTheBitrate` |
 | `history/fence_stays_beside_previous_mixers.py` | MISS-74 | Withdrawn: needs a program of f00763d or 0.1.0 |
-| `history/failover_to_distant_standby.py` | MISS-75 | Covered by `SingingRoom.ExpectedFailureMiss75FailoverToAMoreDistantStandby` |
+| `history/failover_to_distant_standby.py` | MISS-75 | Covered by `SingingRoom.FailoverToAMoreDistantStandby` |
 | `client/checkpoints_exceed_spool_limit.py` | MISS-76 | Covered by `SpoolTest.CheckpointsOfTakesPastTheLimitStayWithinIt` |
 | `history/rejoin_refused_after_drains.py` | MISS-77 | Withdrawn: a second join succeeds while two of the room's stores are down |
 | `history/rejoin_refused_after_primary_drains.py` | MISS-78 | Withdrawn: a second join succeeds while two of the room's stores are down |
 | `history/lease_beside_previous_stores.py` | MISS-79 | Withdrawn: needs a program of f00763d or 0.1.0 |
 | `operator/drain_ends_at_reboot.py` | MISS-82 | Covered by `Placement.DrainOutlastsTheRemovalOfItsStoreUnlessTheDiskIsNew` |
 | `api/pause_past_song_end.py` | MISS-83 | Covered by `TakeEndTest.OnlyAPausePastTheSongsEndStopsTheTake` |
-| `history/grace_period_restarts_after_recovery.py` | MISS-85 | Covered by `TakeEndTest.ExpectedFailureMiss85GracePeriodRestartsAfterARecovery` |
+| `history/grace_period_restarts_after_recovery.py` | MISS-85 | Covered by `TakeEndTest.GracePeriodRestartsAfterARecovery` |
 | `history/restarted_store_never_verified.py` | MISS-87 | Covered by `SaveFenceTest.LastMixerSavesWithoutEtcdAndOneStore`, `SaveFenceTest.PrimarySavesWithoutEtcdAfterBothStandbysCrashAndTwoStoresRestart` |
 | `known/timeline_passes_song_end.py` | MISS-88 | Ported to `test_song_end.py::test_timeline_ends_with_the_song_although_the_mixers_were_frozen` |
 | `client/own_mute_lost_in_suspension.py` | SEC-1 | Covered by `InstanceTest.OwnMuteOutlastsASeatTimeout` |

@@ -1,12 +1,13 @@
 // Plants the bugs that no interface exposes by editing the history of a passing simulated run.
 
-#include <gtest/gtest-spi.h>
+#include <gtest/gtest.h>
 
 #include <set>
 
 #include "harness/checker/faults.h"
 #include "harness/checker/test_workload.h"
 #include "harness/history/codec.h"
+#include "tests/known_issue.h"
 
 namespace cuckoo::checker {
 namespace {
@@ -604,7 +605,7 @@ TEST_F(MutatedHistory, NoAnswerBetweenTwoOutages) {
   EXPECT_TRUE(is_caught(Check::kTimeliness, "no mixer ever answered"));
 }
 
-TEST_F(MutatedHistory, ExpectedFailureCheck3MisalignedOutputNextToAModifiedFrame) {
+TEST_F(MutatedHistory, MisalignedOutputNextToAModifiedFrame) {
   const auto is_caught_after = [this](bool is_concealed, Timestamp stretch) {
     ClientHistory& singer = get_singer();
     singer.description.has_audio_path = true;
@@ -619,11 +620,11 @@ TEST_F(MutatedHistory, ExpectedFailureCheck3MisalignedOutputNextToAModifiedFrame
     return is_caught(Check::kAlignment, "speaker output");
   };
   EXPECT_TRUE(is_caught_after(false, 0ms));
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_caught_after(true, 0ms)) << "CHECK-3", "CHECK-3");
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_caught_after(false, 1ms)) << "CHECK-3", "CHECK-3");
+  EXPECT_KNOWN_ISSUE("CHECK-3", EXPECT_TRUE(is_caught_after(true, 0ms)));
+  EXPECT_KNOWN_ISSUE("CHECK-3", EXPECT_TRUE(is_caught_after(false, 1ms)));
 }
 
-TEST_F(MutatedHistory, ExpectedFailureCheck3ConstantDelayOfATappedMixer) {
+TEST_F(MutatedHistory, ConstantDelayOfATappedMixer) {
   const auto is_delay_caught = [this](history::PacketId packet_id) {
     for (auto& [mixer_id, round_trip_us] : get_room().network_round_trips_us) round_trip_us += 6000;
     for (ClientHistory& client : get_room().clients) {
@@ -632,7 +633,7 @@ TEST_F(MutatedHistory, ExpectedFailureCheck3ConstantDelayOfATappedMixer) {
     return is_caught(Check::kTimeliness, "not sent within 5 ms");
   };
   EXPECT_TRUE(is_delay_caught(0));
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_delay_caught(1)) << "CHECK-3", "CHECK-3");
+  EXPECT_KNOWN_ISSUE("CHECK-3", EXPECT_TRUE(is_delay_caught(1)));
 }
 
 }  // namespace

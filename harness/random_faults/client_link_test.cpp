@@ -1,13 +1,13 @@
 // What members hear when their own links are slow, blocked or break.
 
 #include <fmt/format.h>
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "harness/checker/checker.h"
 #include "harness/simulated_testbed/simulate.h"
 #include "harness/workload/workload_file.h"
 #include "protocol/media_packets.h"
+#include "tests/known_issue.h"
 
 namespace cuckoo::random_faults {
 namespace {
@@ -282,12 +282,12 @@ LinkScenario make_long_jittery_scenario(bool saves_data, int loss_percent = 3) {
           .duration_s = 60};
 }
 
-TEST_F(ClientLinkTest, ExpectedFailureMiss25UplinkRateWithJitterAndALongRoundTrip) {
+TEST_F(ClientLinkTest, UplinkRateWithJitterAndALongRoundTrip) {
   simulate_scenario(make_long_jittery_scenario(false));
   const double kbit_s = compute_uplink_kbit_s(get_singer(1));
   fmt::print("{:.0f} kbit/s, {:.1f}% concealed\n", kbit_s,
              measure_hearing(0, 1, 5s, 59s).concealed_percent);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(kbit_s, 175) << "MISS-25", "MISS-25");
+  EXPECT_KNOWN_ISSUE("MISS-25", EXPECT_LT(kbit_s, 175));
   expect_complete_take();
 }
 
@@ -302,11 +302,11 @@ TEST_F(ClientLinkTest, RepeatsRepairLossWithJitterAndALongRoundTrip) {
   EXPECT_LT(concealed_percent, 3);
 }
 
-TEST_F(ClientLinkTest, ExpectedFailureMiss25DataSaverWithJitterAndALongRoundTrip) {
+TEST_F(ClientLinkTest, DataSaverWithJitterAndALongRoundTrip) {
   simulate_scenario(make_long_jittery_scenario(true));
   const double kbit_s = compute_uplink_kbit_s(get_singer(1));
   fmt::print("{:.0f} kbit/s\n", kbit_s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(kbit_s, 110) << "MISS-25", "MISS-25");
+  EXPECT_KNOWN_ISSUE("MISS-25", EXPECT_LT(kbit_s, 110));
 }
 
 /// The keys of a link that a singer changes to in mid-song, or has from the start.

@@ -1,13 +1,13 @@
 // An etcd that is short of CPU, and a cluster of many nodes.
 
 #include <fmt/core.h>
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "cluster/keys.h"
 #include "harness/checker/checker.h"
 #include "harness/simulated_testbed/simulate.h"
 #include "harness/workload/workload_file.h"
+#include "tests/known_issue.h"
 
 namespace cuckoo::random_faults {
 namespace {
@@ -67,25 +67,24 @@ double measure_command_latency_ms(int idle_node_count, int seed) {
       .failover_command_latency.get_percentile_ms(1);
 }
 
-TEST(SlowExpectedFailureTest, Hang22ProbesSustainTheOverloadOfAWaveOfStops) {
+TEST(SlowControlPlaneLimitTest, ProbesSustainTheOverloadOfAWaveOfStops) {
   const double latency_ms = measure_finish_latency_ms(100, 4ms);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(latency_ms, kMaxFinishLatencyMs) << "HANG-22", "HANG-22");
+  EXPECT_KNOWN_ISSUE("HANG-22", EXPECT_LE(latency_ms, kMaxFinishLatencyMs));
 }
 
-TEST(SlowExpectedFailureTest, Hang22WaveOfStopsOnAStarvedEtcd) {
+TEST(SlowControlPlaneLimitTest, WaveOfStopsOnAStarvedEtcd) {
   const double latency_ms = measure_finish_latency_ms(60, 12ms);
   std::cout << "HANG-22: " << latency_ms << " ms\n";
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(latency_ms, kMaxFinishLatencyMs) << "HANG-22", "HANG-22");
+  EXPECT_KNOWN_ISSUE("HANG-22", EXPECT_LE(latency_ms, kMaxFinishLatencyMs));
 }
 
-TEST(SlowExpectedFailureTest, Miss48PrimaryCutFromEtcdInALargeCluster) {
+TEST(SlowControlPlaneLimitTest, PrimaryCutFromEtcdInALargeCluster) {
   EXPECT_LE(measure_command_latency_ms(0, 1), kMaxFailoverCommandLatencyMs);
   double latency_ms = 0;
   for (int seed = 1; seed <= 4; ++seed)
     latency_ms = std::max(latency_ms, measure_command_latency_ms(290, seed));
   std::cout << "MISS-48: " << latency_ms << " ms\n";
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(latency_ms, kMaxFailoverCommandLatencyMs) << "MISS-48",
-                          "MISS-48");
+  EXPECT_KNOWN_ISSUE("MISS-48", EXPECT_LE(latency_ms, kMaxFailoverCommandLatencyMs));
 }
 
 }  // namespace

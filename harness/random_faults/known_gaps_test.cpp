@@ -1,11 +1,11 @@
 // Expected failures of the limits on gaps and lag. Each has a control run without its trigger.
 
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "harness/checker/checker.h"
 #include "harness/simulated_testbed/simulate.h"
 #include "harness/workload/workload_file.h"
+#include "tests/known_issue.h"
 
 namespace cuckoo::random_faults {
 namespace {
@@ -47,7 +47,7 @@ class SlowKnownGapTest : public testing::Test {
   }
 };
 
-TEST_F(SlowKnownGapTest, Miss9MixersAreDrainedDuringAMembersOutage) {
+TEST_F(SlowKnownGapTest, MixersAreDrainedDuringAMembersOutage) {
   constexpr const char* kSettings = R"(
     cluster = { mixers = 6 }
     links = { home = { delay_ms = 20 }, distant = { delay_ms = 85 } }
@@ -55,12 +55,12 @@ TEST_F(SlowKnownGapTest, Miss9MixersAreDrainedDuringAMembersOutage) {
     client_events = [{ at_s = 4, action = "outage", on_link = "distant", duration_s = 8 }])";
   workload::Workload workload = make_workload(kSettings, 1);
   workload.rooms[0].first_singer_link = "distant";
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(measure_maxima(workload).gap_ms, kGapLimitMs), "gap_ms");
+  EXPECT_KNOWN_ISSUE("MISS-9", EXPECT_LE(measure_maxima(workload).gap_ms, kGapLimitMs));
   workload.faults.clear();
   EXPECT_LE(measure_maxima(workload).gap_ms, kGapLimitMs);
 }
 
-TEST_F(SlowKnownGapTest, Miss9MembersReturnToTheirLastMixerDuringAnEtcdElection) {
+TEST_F(SlowKnownGapTest, MembersReturnToTheirLastMixerDuringAnEtcdElection) {
   constexpr const char* kSettings = R"(
     cluster = { mixers = 4 }
     links.home = { delay_ms = 20 }
@@ -68,12 +68,12 @@ TEST_F(SlowKnownGapTest, Miss9MembersReturnToTheirLastMixerDuringAnEtcdElection)
               { at_s = 11, action = "kill", target = "coordinator:leader" }]
     client_events = [{ at_s = 4, action = "outage", duration_s = 8 }])";
   workload::Workload workload = make_workload(kSettings, 1);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(measure_maxima(workload).gap_ms, kGapLimitMs), "gap_ms");
+  EXPECT_KNOWN_ISSUE("MISS-9", EXPECT_LE(measure_maxima(workload).gap_ms, kGapLimitMs));
   workload.faults.pop_back();
   EXPECT_LE(measure_maxima(workload).gap_ms, kGapLimitMs);
 }
 
-TEST_F(SlowKnownGapTest, Miss9FailoverOnASlowLossyUplink) {
+TEST_F(SlowKnownGapTest, FailoverOnASlowLossyUplink) {
   const auto measure_gap_ms = [](int uplink_kbit_s) {
     const std::string settings = R"(
       faults = [{ at_s = 8, action = "kill", target = "mixer:busiest" }]
@@ -82,18 +82,18 @@ TEST_F(SlowKnownGapTest, Miss9FailoverOnASlowLossyUplink) {
       links.home.uplink_kbit_s = )";
     return measure_maxima(make_workload(settings + std::to_string(uplink_kbit_s), 4)).gap_ms;
   };
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(measure_gap_ms(200), kGapLimitMs), "gap_ms");
+  EXPECT_KNOWN_ISSUE("MISS-9", EXPECT_LE(measure_gap_ms(200), kGapLimitMs));
   EXPECT_LE(measure_gap_ms(10'000), kGapLimitMs);
 }
 
-TEST_F(SlowKnownGapTest, Miss37GapAndLagWhileEveryMixerIsSlow) {
+TEST_F(SlowKnownGapTest, GapAndLagWhileEveryMixerIsSlow) {
   constexpr const char* kSettings = R"(
     links.home = { delay_ms = 75 }
     faults = [{ at_s = 4, action = "slow_cpu", target = "mixer:all", duration_s = 6 }])";
   workload::Workload workload = make_workload(kSettings, 4);
   const Maxima maxima = measure_maxima(workload);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(maxima.gap_ms, kGapLimitMs), "gap_ms");
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(maxima.lag_p99_ms, kLagP99LimitMs), "lag_p99_ms");
+  EXPECT_KNOWN_ISSUE("MISS-37", EXPECT_LE(maxima.gap_ms, kGapLimitMs));
+  EXPECT_KNOWN_ISSUE("MISS-37", EXPECT_LE(maxima.lag_p99_ms, kLagP99LimitMs));
   workload.faults.clear();
   EXPECT_LE(measure_maxima(workload).lag_p99_ms, kLagP99LimitMs);
 }

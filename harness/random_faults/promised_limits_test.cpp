@@ -1,6 +1,5 @@
 // Scenarios that state a looser limit than the promised one, judged at the promised value.
 
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "harness/checker/checker.h"
@@ -8,6 +7,7 @@
 #include "harness/random_faults/seed_runner.h"
 #include "harness/simulated_testbed/simulate.h"
 #include "harness/workload/workload_file.h"
+#include "tests/known_issue.h"
 
 namespace cuckoo::random_faults {
 namespace {
@@ -47,7 +47,7 @@ double get_max_late_percent(const checker::Summary& summary,
 /// Passes while the open bug `bug_id` makes `value` exceed `limit`, and fails once it is fixed.
 void expect_known_miss(const char* bug_id, double value, double limit) {
   std::cout << bug_id << ": " << value << ", with a limit of " << limit << '\n';
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(value, limit) << bug_id, bug_id);
+  EXPECT_KNOWN_ISSUE(bug_id, EXPECT_LE(value, limit));
 }
 
 TEST(SlowPromisedLimitTest, GapOfARoomWhoseMixersAreCutOff) {
@@ -74,7 +74,7 @@ TEST(SlowPromisedLimitTest, LagBeyondAScriptedDeviceLatency) {
             250 + kScriptedLatencyMs);
 }
 
-TEST(SlowExpectedFailureTest, Miss10RoomThatLosesAllItsMixers) {
+TEST(SlowPromisedLimitTest, RoomThatLosesAllItsMixers) {
   for (const char* name : {"faults/room-loses-all-mixers", "faults/power-loss"}) {
     const checker::Summary summary = summarize_simulation(load_small_workload(name));
     expect_known_miss("MISS-10", get_longest_gap_ms(summary), kPromisedGapMs);
@@ -110,7 +110,7 @@ TEST(SlowPromisedLimitTest, FailoverToAStandbyThatHasLongHadNoBeacons) {
   EXPECT_LE(longest_gap_ms, kPromisedGapMs) << "seed " << workload.seed - 1;
 }
 
-TEST(SlowExpectedFailureTest, Miss9MemberWhoReturnsWithoutASeat) {
+TEST(SlowPromisedLimitTest, MemberWhoReturnsWithoutASeat) {
   const auto history = simulator::simulate_workload(
       load_small_workload("faults/client-long-absences", {"client_events[0].fraction=0.6"}));
   double longest_wait_ms = 0;
@@ -129,7 +129,7 @@ TEST(SlowExpectedFailureTest, Miss9MemberWhoReturnsWithoutASeat) {
   expect_known_miss("MISS-9", longest_wait_ms, kPromisedGapMs);
 }
 
-TEST(SlowExpectedFailureTest, Miss35ConcealmentOfAFullClusterUnderStolenCpu) {
+TEST(SlowPromisedLimitTest, ConcealmentOfAFullClusterUnderStolenCpu) {
   workload::Workload workload = load_small_workload(
       "reference", {"cluster.mixers=4", "cluster.thread_seat_limit=60", "duration_s=36"});
   workload.faults.clear();
@@ -143,19 +143,19 @@ TEST(SlowExpectedFailureTest, Miss35ConcealmentOfAFullClusterUnderStolenCpu) {
                     1);
 }
 
-TEST(SlowExpectedFailureTest, Miss36CommandsWithASlowEtcdDisk) {
+TEST(SlowPromisedLimitTest, CommandsWithASlowEtcdDisk) {
   const checker::Summary summary =
       summarize_simulation(load_small_workload("faults/etcd-commit-timeouts"));
   expect_known_miss("MISS-36", summary.slow_etcd_command_latency.get_percentile_ms(0.99), 1000);
 }
 
-TEST(SlowExpectedFailureTest, Miss37TimelinessOfSlowMixers) {
+TEST(SlowPromisedLimitTest, TimelinessOfSlowMixers) {
   const checker::Summary summary = summarize_simulation(load_small_workload(
       "faults/mixer-slow", {"faults[0].target='mixer:all'", "faults[0].cpu_load=1.2"}));
   expect_known_miss("MISS-37", get_max_late_percent(summary, &checker::MixWindow::untimely), 0.1);
 }
 
-TEST(SlowExpectedFailureTest, Miss39GapBehindADelaySpikeThatDrainsSlowly) {
+TEST(SlowPromisedLimitTest, GapBehindADelaySpikeThatDrainsSlowly) {
   workload::Workload workload =
       load_small_workload("faults/mixer-slow", {"rooms[0].capacity_fraction=0.3"});
   workload.faults.clear();
@@ -193,11 +193,11 @@ TEST(SlowPromisedLimitTest, FailoverToAStandbyThatWasPausedAtTheRoomsCreation) {
   EXPECT_LE(measure_gap_after_paused_creation_ms(5.11), kPromisedGapMs);
 }
 
-TEST(SlowExpectedFailureTest, Miss80PrimaryDiesWhileItsNewStandbyIsPaused) {
+TEST(SlowPromisedLimitTest, PrimaryDiesWhileItsNewStandbyIsPaused) {
   expect_known_miss("MISS-80", measure_gap_after_paused_creation_ms(5.05), kPromisedGapMs);
 }
 
-TEST(SlowExpectedFailureTest, Miss81OneWayCutOfAPrimaryThatHasJustTakenOver) {
+TEST(SlowPromisedLimitTest, OneWayCutOfAPrimaryThatHasJustTakenOver) {
   workload::Workload workload = *workload::parse_workload(R"(
     name = "one-way-cut-after-takeover"
     seed = 1
@@ -251,7 +251,7 @@ TEST(SlowPromisedLimitTest, TimelinessOfTheLaterOfTwoCopies) {
       0.1);
 }
 
-TEST(SlowExpectedFailureTest, Miss37TimelinessUnderStolenCpu) {
+TEST(SlowPromisedLimitTest, TimelinessUnderStolenCpu) {
   const checker::Summary summary =
       summarize_simulation(load_small_workload("faults/mixers-steal-cpu"));
   expect_known_miss("MISS-37", get_max_late_percent(summary, &checker::MixWindow::unjudged), 0.1);
@@ -275,7 +275,7 @@ TEST(SlowPromisedLimitTest, AlignmentWithMarkersInEveryRoomOfAFailingMixer) {
 
 // SeedBatch applies the limits of `survivors` and `store_isolation` only to pools of seeds. About
 // 7% of seeds exceed them alone; which ones depends on the simulator's draws.
-TEST(SlowExpectedFailureTest, Miss35RisesInASingleSeed) {
+TEST(SlowPromisedLimitTest, RisesInASingleSeed) {
   uint64_t violation_count = 0;
   for (uint64_t seed = 1; seed <= 400 && violation_count == 0; ++seed) {
     const checker::Verdict verdict = checker::compute_verdict(

@@ -1,9 +1,9 @@
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "cluster/keys.h"
 #include "mixer/commands/room_record.h"
 #include "mixer/failover/peer_set.h"
+#include "tests/known_issue.h"
 #include "tests/mixer/mixer_fixture.h"
 
 namespace cuckoo::test {
@@ -393,7 +393,7 @@ TEST(Admission, RoomLeavesAPrimaryWithoutStoresAlthoughItsStandbysAreFull) {
     EXPECT_LE(get_reserved_seats(cluster, index), MixerCluster::kThreadSeatLimit) << index;
 }
 
-TEST(Admission, ExpectedFailureMiss60EveryPeerIsFull) {
+TEST(Admission, EveryPeerIsFull) {
   MixerCluster cluster(3);
   ASSERT_TRUE(cluster.create_room(1, 2));
   cluster.run_for(2s);
@@ -402,7 +402,7 @@ TEST(Admission, ExpectedFailureMiss60EveryPeerIsFull) {
   cluster.mixers[0].reaches_stores = false;
   cluster.run_for(8s);
   const MixerHost* primary = &cluster.get_placed_mixer(1, 0);
-  EXPECT_NONFATAL_FAILURE(EXPECT_NE(primary, &cluster.mixers[0]) << "MISS-60", "MISS-60");
+  EXPECT_KNOWN_ISSUE("MISS-60", EXPECT_NE(primary, &cluster.mixers[0]));
 }
 
 TEST(Admission, DrainOfTheOnlyOtherRackMovesTheStandbysToThePrimarysRack) {
@@ -479,8 +479,8 @@ TEST(Admission, MixersReturnToTheirSeatLimitsAfterARackIsLostBeforeRebalancing) 
   }
   constexpr uint32_t kAllowedSeats = kSeatLimitFactor * MixerCluster::kThreadSeatLimit + 4;
   EXPECT_LE(max_seats, kAllowedSeats);
-  // Expected failure: the takeovers themselves exceed the limit.
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(peak_seats, kAllowedSeats) << "MISS-3", "MISS-3");
+  // The takeovers themselves exceed the limit.
+  EXPECT_KNOWN_ISSUE("MISS-3", EXPECT_LE(peak_seats, kAllowedSeats));
 }
 
 /// One mixer with a seat limit of 360, whose seats are priced at 44 us.
@@ -522,11 +522,10 @@ TEST_F(TunnelAdmissionTest, TunnelsReduceTheCapacityWhileTheyCarryMixes) {
   EXPECT_EQ(get_load().seat_capacity(), 360);
 }
 
-TEST_F(TunnelAdmissionTest, ExpectedFailureMiss6AdmittedMembersMoveToTunnels) {
+TEST_F(TunnelAdmissionTest, AdmittedMembersMoveToTunnels) {
   run_tunnels(fill_mixer(false));
   const pb::MixerLoad load = get_load();
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(load.reserved_seats(), load.seat_capacity()) << "MISS-6",
-                          "MISS-6");
+  EXPECT_KNOWN_ISSUE("MISS-6", EXPECT_LE(load.reserved_seats(), load.seat_capacity()));
 }
 
 }  // namespace

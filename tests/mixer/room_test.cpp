@@ -1,4 +1,3 @@
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "mixer/commands/room_record.h"
@@ -7,6 +6,7 @@
 #include "protocol/room_state.h"
 #include "protocol/take_timeline.h"
 #include "tests/allocation_counter/allocation_counter.h"
+#include "tests/known_issue.h"
 #include "tests/mixer/mixer_fixture.h"
 
 namespace cuckoo::test {
@@ -188,7 +188,7 @@ TEST_F(SingingRoom, AnOverloadedEtcdGetsNoWrite) {
   EXPECT_EQ(get_longest_gap(), 0ms);
 }
 
-TEST_F(SingingRoom, ExpectedFailureMiss61NoCoordinatorReachesThePrimary) {
+TEST_F(SingingRoom, NoCoordinatorReachesThePrimary) {
   cluster.simulation.network.add_partition({"mixer-0"},
                                            {"mixer-1", "mixer-2", "mixer-3", "backend"});
   cluster.run_for(10min);
@@ -203,10 +203,10 @@ TEST_F(SingingRoom, ExpectedFailureMiss61NoCoordinatorReachesThePrimary) {
     room_times.emplace(cluster.simulation.world.wait_for(reply)->room_time_ns());
   const double drift_ms = to_milliseconds(*room_times.rbegin() - *room_times.begin());
   std::cout << "drift: " << drift_ms << " ms\n";
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(drift_ms, 3) << "MISS-61", "MISS-61");
+  EXPECT_KNOWN_ISSUE("MISS-61", EXPECT_LE(drift_ms, 3));
 }
 
-TEST_F(SingingRoom, ExpectedFailureMiss75FailoverToAMoreDistantStandby) {
+TEST_F(SingingRoom, FailoverToAMoreDistantStandby) {
   cluster.run_for(2s);
   ASSERT_EQ(get_longest_gap(), 0ms);
   cluster.get_placed_mixer(kRoom, 0).node.process.kill();
@@ -216,16 +216,16 @@ TEST_F(SingingRoom, ExpectedFailureMiss75FailoverToAMoreDistantStandby) {
   for (; first->heard_stamps.size() == heard_count && gap_ms < 5000; ++gap_ms) cluster.run_for(1ms);
   EXPECT_LT(gap_ms, 1000);
   std::cout << "gap: " << gap_ms << " ms\n";
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(gap_ms, 300) << "MISS-75", "MISS-75");
+  EXPECT_KNOWN_ISSUE("MISS-75", EXPECT_LE(gap_ms, 300));
 }
 
-TEST_F(SingingRoom, ExpectedFailureMiss13CommandWhileEveryMixerLacksCpu) {
+TEST_F(SingingRoom, CommandWhileEveryMixerLacksCpu) {
   auto reply = cluster.send_command(kRoom, make_command(pb::COMMAND_SEEK, 7));
   for (int stall_count = 0; stall_count < 4; ++stall_count) {
     for (MixerHost& host : cluster.mixers) host.node.process.stall_for(250ms);
     cluster.run_for(250ms + 100us);
   }
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(reply.is_ready()) << "MISS-13", "MISS-13");
+  EXPECT_KNOWN_ISSUE("MISS-13", EXPECT_TRUE(reply.is_ready()));
   EXPECT_TRUE(cluster.simulation.world.wait_for(std::move(reply)));
 }
 

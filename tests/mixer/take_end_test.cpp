@@ -1,8 +1,8 @@
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "protocol/room_state.h"
 #include "protocol/take_timeline.h"
+#include "tests/known_issue.h"
 #include "tests/mixer/mixer_fixture.h"
 
 namespace cuckoo::test {
@@ -82,7 +82,7 @@ TEST_F(TakeEndTest, OnlyAPausePastTheSongsEndStopsTheTake) {
   EXPECT_EQ(cluster.saved_stamps[first->session->get_member().id()], first->recorded_stamps);
 }
 
-TEST_F(TakeEndTest, ExpectedFailureMiss85GracePeriodRestartsAfterARecovery) {
+TEST_F(TakeEndTest, GracePeriodRestartsAfterARecovery) {
   apply_command(pb::COMMAND_PLAY);
   cluster.run_for(2s);
   kill_singers();
@@ -90,7 +90,7 @@ TEST_F(TakeEndTest, ExpectedFailureMiss85GracePeriodRestartsAfterARecovery) {
   cluster.run_for(12s);
   recover_room_after(6s);
   cluster.run_for(12s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(cluster.sealed_takes.empty()) << "MISS-85", "MISS-85");
+  EXPECT_KNOWN_ISSUE("MISS-85", EXPECT_FALSE(cluster.sealed_takes.empty()));
   cluster.run_for(12s);
   EXPECT_FALSE(cluster.sealed_takes.empty());
 }

@@ -1,5 +1,6 @@
-#include <gtest/gtest-spi.h>
+#include <gtest/gtest.h>
 
+#include "tests/known_issue.h"
 #include "tests/store/store_cluster.h"
 
 namespace cuckoo::store {
@@ -31,14 +32,14 @@ TEST(Placement, DeadStoreBecomesAbsentWhileTheLeaderKeepsRestarting) {
   EXPECT_FALSE(is_present(cluster.get_map()->stores(2)));
 }
 
-TEST(Placement, KnownIssueLeaderRestartWithinADeadStoresLeaseDelaysItsAbsence) {
+TEST(Placement, LeaderRestartWithinADeadStoresLeaseDelaysItsAbsence) {
   StoreCluster cluster;
   cluster.kill_store(2);
   cluster.run_for(3s);
   cluster.start_store(0);
   cluster.run_for(13s);
   const bool is_present_after_timeout = is_present(cluster.get_map()->stores(2));
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_present_after_timeout) << "HANG-23", "HANG-23");
+  EXPECT_KNOWN_ISSUE("HANG-23", EXPECT_FALSE(is_present_after_timeout));
   cluster.run_for(4s);
   EXPECT_FALSE(is_present(cluster.get_map()->stores(2)));
 }
@@ -66,7 +67,7 @@ TEST(Placement, SilenceOfAnEarlierOutageDoesNotCountTowardsTheLostTimeout) {
   }
 }
 
-TEST(Placement, KnownIssueDrainOfADownStoreEndsWhenItReturns) {
+TEST(Placement, DrainOfADownStoreEndsWhenItReturns) {
   StoreCluster cluster(4);
   ASSERT_TRUE(cluster.wait_until_settled());
   cluster.kill_store(3);
@@ -76,7 +77,7 @@ TEST(Placement, KnownIssueDrainOfADownStoreEndsWhenItReturns) {
   ASSERT_EQ(get_group_count(cluster, 3), 0);
   cluster.start_store(3);
   cluster.run_for(1min);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(get_group_count(cluster, 3), 0) << "MISS-82", "MISS-82");
+  EXPECT_KNOWN_ISSUE("MISS-82", EXPECT_EQ(get_group_count(cluster, 3), 0));
 }
 
 TEST(Placement, StoresThatReturnAtAnUnreachableAddressGetNoGroups) {

@@ -1,9 +1,10 @@
 #include <fmt/core.h>
-#include <gtest/gtest-spi.h>
+#include <gtest/gtest.h>
 
 #include "harness/load/fault_injector.h"
 #include "protocol/capture.h"
 #include "protocol/packet_type.h"
+#include "tests/known_issue.h"
 #include "tests/upload/upload_fixture.h"
 
 namespace cuckoo::test {
@@ -237,7 +238,7 @@ TEST_F(UploadPermissionTest, WithoutEtcdOnlyFramesUpToTheStopAreDecided) {
             fmt::format("{}-{}", mute_index + kSkewFrames, mute_index + 200));
 }
 
-// Expected failure: only etcd shows that no mute followed the seal.
+// Only etcd shows that no mute followed the seal.
 TEST_F(UploadPermissionTest, FramesAfterTheStopShouldBeAcceptedWithoutEtcd) {
   finish_take_after(2s);
   const auto etcd_partition =
@@ -245,7 +246,7 @@ TEST_F(UploadPermissionTest, FramesAfterTheStopShouldBeAcceptedWithoutEtcd) {
   world.run_for(6s);
   const pb::UploadRequest upload = make_upload(0, 300);
   const std::string outcome = send_upload(ana, upload);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(outcome, "") << "MISS-71", "503");
+  EXPECT_KNOWN_ISSUE("MISS-71", EXPECT_EQ(outcome, ""));
   simulation.network.heal_partition(etcd_partition);
   world.run_for(5s);
   EXPECT_EQ(send_upload(ana, upload), "");

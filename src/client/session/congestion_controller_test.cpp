@@ -1,7 +1,8 @@
 #include "client/session/congestion_controller.h"
 
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
+
+#include "tests/known_issue.h"
 
 namespace cuckoo::session {
 namespace {
@@ -51,11 +52,11 @@ TEST_F(CongestionControllerTest, LastingLossOnALongerRouteCausesOneBackoff) {
   EXPECT_GT(controller.get_rate_limit(), rate_limit);
 }
 
-// Expected failure: without delay, the overflow is taken for random loss.
+// Without delay, the overflow is taken for random loss.
 TEST_F(CongestionControllerTest, TheOverflowOfAQueueBelow40MsShouldLimitTheRate) {
   deliver_packets(2s, 30ms, 246);
   deliver_packets(10s, 65ms, 175, 245);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(controller.get_rate_limit()) << "MISS-73", "MISS-73");
+  EXPECT_KNOWN_ISSUE("MISS-73", EXPECT_TRUE(controller.get_rate_limit()));
 }
 
 }  // namespace

@@ -1,11 +1,11 @@
 #include "client/spool/spool.h"
 
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "client/spool/memory_storage.h"
 #include "harness/simulator/world.h"
 #include "protocol/capture.h"
+#include "tests/known_issue.h"
 
 namespace cuckoo::spool {
 namespace {
@@ -908,9 +908,9 @@ TEST_F(SpoolTest, CheckpointsOfTakesPastTheLimitStayWithinIt) {
     return max_byte_count;
   };
   EXPECT_LE(measure_disk_bytes_after(60), options.max_bytes);
-  // Expected failure: every log needs its checkpoints, to report its loss after a kill.
+  // Every log needs its checkpoints, to report its loss after a kill.
   const size_t byte_count = measure_disk_bytes_after(250);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(byte_count, options.max_bytes) << "MISS-76", "MISS-76");
+  EXPECT_KNOWN_ISSUE("MISS-76", EXPECT_LE(byte_count, options.max_bytes));
 }
 
 TEST_F(SpoolTest, TheCheckpointsOfATakeWithManyGapsLeaveTheSpaceToItsFrames) {

@@ -2,7 +2,6 @@
 
 #include <fcntl.h>
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 #include <sys/file.h>
 #include <sys/stat.h>
 
@@ -11,6 +10,7 @@
 
 #include "client/spool_directory/spool_upload.h"
 #include "platform/files.h"
+#include "tests/known_issue.h"
 
 namespace cuckoo::spool {
 namespace {
@@ -147,7 +147,7 @@ class OfflineUploadChannel final : public UploadChannel {
   }
 };
 
-// Expected failure: an app queues a backlog before its disk thread has measured the other's files.
+// An app queues a backlog before its disk thread has measured the other's files.
 TEST_F(ThreadedSpoolDirectoryTest, TwoAppsShouldStayWithinTheSharedLimit) {
   constexpr size_t kMaxBytes = 512 << 10;
   auto storage = open_storage();
@@ -173,7 +173,7 @@ TEST_F(ThreadedSpoolDirectoryTest, TwoAppsShouldStayWithinTheSharedLimit) {
   size_t byte_count = 0;
   for (const fs::directory_entry& entry : fs::recursive_directory_iterator(*directory))
     byte_count += entry.is_regular_file() ? entry.file_size() : 0;
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(byte_count, kMaxBytes) << "MISS-63", "MISS-63");
+  EXPECT_KNOWN_ISSUE("MISS-63", EXPECT_LE(byte_count, kMaxBytes));
 
   // The volatile files are outside `directory`.
   other.reset();
@@ -227,7 +227,7 @@ TEST_F(ThreadedSpoolDirectoryTest, TheUploadEndsAtItsTimeoutWhileAReadHangs) {
   EXPECT_FALSE(fs::exists(fifo_path.parent_path()));
 }
 
-// Expected failure: the disk gets at least 100 ms.
+// The disk gets at least 100 ms.
 TEST_F(ThreadedSpoolDirectoryTest, TheUploadShouldKeepToATimeoutBelow100Ms) {
   const fs::path fifo_path = *directory / "spool-v1-ghijkl" / "fifo";
   fs::create_directory(fifo_path.parent_path());
@@ -237,7 +237,7 @@ TEST_F(ThreadedSpoolDirectoryTest, TheUploadShouldKeepToATimeoutBelow100Ms) {
   EXPECT_FALSE(upload_spool_directory({.directory = *directory, .timeout = 10ms})->recovery_status);
   const Duration elapsed = platform::read_monotonic_clock() - start_time;
   fs::remove(fifo_path);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(elapsed, 100ms) << "MISS-64", "MISS-64");
+  EXPECT_KNOWN_ISSUE("MISS-64", EXPECT_LT(elapsed, 100ms));
 }
 
 TEST_F(ThreadedSpoolDirectoryTest, ReportsFailures) {

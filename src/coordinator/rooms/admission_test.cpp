@@ -1,7 +1,8 @@
-#include <gtest/gtest-spi.h>
+#include <gtest/gtest.h>
 
 #include "coordinator/test_cluster.h"
 #include "store/client/placement_map.h"
+#include "tests/known_issue.h"
 
 namespace cuckoo::coordinator {
 namespace {
@@ -377,23 +378,23 @@ TEST_F(AdmissionTest, WithoutEtcdAKeyFromBeforeARollingRestartIsNotRefused) {
             ErrorCode::kUnknownOutcome);
 }
 
-// Expected failure (MISS-15): only the coordinator knew of the refusal.
-TEST_F(AdmissionTest, KnownIssueRefusedRoomStaysOpenIfItsCoordinatorRestarts) {
+// Only the coordinator knew of the refusal.
+TEST_F(AdmissionTest, RefusedRoomStaysOpenIfItsCoordinatorRestarts) {
   start_mixers({80});
   mixers["mixer-0"]->node.process.pause();
   ASSERT_EQ(call_api("POST", "/v1/rooms").status, 503);
   restart_coordinator(origins[0]);
   mixers["mixer-0"]->node.process.resume();
   world.run_for(20s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(count_reserved_seats(), 0) << "MISS-15", "MISS-15");
+  EXPECT_KNOWN_ISSUE("MISS-15", EXPECT_EQ(count_reserved_seats(), 0));
 }
 
-// Expected failure (MISS-36): an election outlasts the second that an admission may take.
-TEST_F(AdmissionTest, KnownIssueRoomIsRefusedDuringAnEtcdElection) {
+// An election outlasts the second that an admission may take.
+TEST_F(AdmissionTest, RoomIsRefusedDuringAnEtcdElection) {
   start_mixers({80});
   simulation.etcd.get_member(*simulation.etcd.get_leader_index()).kill();
   const int status = call_api("POST", "/v1/rooms").status;
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(status, 201) << "MISS-36", "MISS-36");
+  EXPECT_KNOWN_ISSUE("MISS-36", EXPECT_EQ(status, 201));
 }
 
 TEST_F(AdmissionTest, RetryAtAnIsolatedCoordinatorHasAnUnknownOutcome) {

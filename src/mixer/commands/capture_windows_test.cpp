@@ -1,10 +1,10 @@
 #include "mixer/commands/capture_windows.h"
 
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "mixer/commands/test_record.h"
 #include "protocol/capture_permit.h"
+#include "tests/known_issue.h"
 
 namespace cuckoo::mixer {
 namespace {
@@ -123,13 +123,13 @@ TEST_F(CaptureGapLimitTest, UnmutePastTheLimitIsRefusedUntilTheStopAndTheRecordS
     ASSERT_FALSE(permit.allows_tick(1150 + 200 * index)) << index;
 }
 
-TEST_F(CaptureGapLimitTest, ExpectedFailureMiss84UnmutePastTheLimit) {
+TEST_F(CaptureGapLimitTest, UnmutePastTheLimit) {
   ASSERT_TRUE(join_room("ana", 1));
   ASSERT_TRUE(send_command(pb::COMMAND_PLAY));
   for (int count = 0; count <= 2 * kMaxCaptureGaps; ++count, tick += 100)
     ASSERT_TRUE(send_command(pb::COMMAND_SET_MUTED, "ana", count % 2 == 0));
   const auto unmute = send_command(pb::COMMAND_SET_MUTED, "ana", false);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(unmute) << "MISS-84", "MISS-84");
+  EXPECT_KNOWN_ISSUE("MISS-84", EXPECT_TRUE(unmute));
 }
 
 TEST_F(CaptureGapLimitTest, RejoinPastTheLimitGetsAMutedSeat) {

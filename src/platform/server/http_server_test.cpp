@@ -5,6 +5,7 @@
 #include "platform/http_client.h"
 #include "platform/server/connection_table.h"
 #include "platform/test_port_reservation.h"
+#include "tests/known_issue.h"
 
 namespace cuckoo::platform {
 namespace {
@@ -216,7 +217,7 @@ TEST_P(HttpTest, ClosesADownloadOnlyIfItsClientStopsReading) {
   }
 }
 
-// Expected failure (MISS-21): the client reads steadily, so it should get the whole body. Its
+// The client reads steadily, so it should get the whole body. Its
 // kernel reports no progress, because it reopens the receive window only in steps of 64 KiB or
 // more.
 TEST_P(HttpTest, CutsADownloadThatIsReadSlowerThanOneWindowUpdatePerTimeout) {
@@ -235,7 +236,7 @@ TEST_P(HttpTest, CutsADownloadThatIsReadSlowerThanOneWindowUpdatePerTimeout) {
     byte_count += part->size();
     if (read_count < 8) loop.run_until_ready(loop.sleep_for(options.io_timeout / 2));
   }
-  EXPECT_LT(byte_count, kBodyBytes);
+  EXPECT_KNOWN_ISSUE("MISS-21", EXPECT_GE(byte_count, kBodyBytes));
 }
 
 TEST_P(HttpTest, ReportsATruncatedStreamedBody) {
