@@ -15,6 +15,9 @@ leases, on condition of their revisions, so any number of nodes can run it and a
 outside the prefix instead. After a restore of an old backup and a recovery, that key would be missing, and the next node to start would have moved the backup's rooms into the live cluster.
 A value's cipher key is derived from its etcd key, so the derivation keeps the former prefix.
 
+A review found two faults. An old node that starts during the move finds the moved keys absent and creates them again, and the move then overwrote the real ones; it now never replaces a key.
+And `cuckoo cluster recover` took an etcd with only former keys for an empty one, so without `--force` it prevented the move and deleted the open rooms; it now refuses.
+
 **Links** carry the version in the identity of the pre-shared key. **Disks** get a file name that old stores refuse. **Clients** send `protocol_revision`; absent means 0. No library is refused, because f00763d's
 and 3f11dee7's send the same join. The unsafe request is: a member's own leave without `Instance-Id`.
 

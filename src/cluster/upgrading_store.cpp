@@ -17,6 +17,10 @@ constexpr Duration kUpgradeRetryDelay = 50ms;
 constexpr Duration kFormerNodeRetryDelay = 500ms;
 constexpr Duration kFormerNodeLogInterval = 30s;
 
+std::string get_current_key(const std::string& former_key) {
+  return kKeyPrefix + former_key.substr(kFormerKeyPrefix.size());
+}
+
 }  // namespace
 
 UpgradingStore::UpgradingStore(Scheduler& scheduler, KeyValueStore& store)
@@ -52,17 +56,29 @@ Future<Result<bool>> UpgradingStore::advance_upgrade() {
   const Revision marker_revision = marker->entries.empty() ? 0 : marker->entries[0].revision;
   if (marker_revision == 0 && !current->entries.empty()) co_return true;
 
-  request = {.prefix = kFormerKeyPrefix, .limit = kMaxMovedKeys, .revision = current->revision};
+  request = {.prefix = kFormerKeyPrefix,
+             .limit = has_move_failed_ ? 1 : kMaxMovedKeys,
+             .revision = current->revision};
   Result<RangePage> former = co_await store_.get_range(request);
   if (!former) co_return former.error();
   if (marker_revision == 0 && former->entries.empty()) co_return true;
   Status status = co_await check_former_nodes();
-  if (status) status = co_await move_keys(std::move(*former), marker_revision);
+  if (!status) co_return status.error();
+  status = co_await move_keys(std::move(*former), marker_revision);
+  has_move_failed_ = !status;
   if (!status) co_return status.error();
   co_return false;
 }
 
+// A former node that starts during the move finds the moved keys absent, and can create them again.
+// Such a key fails the transaction, unless it is the page's first, which is then only deleted.
 Future<Status> UpgradingStore::move_keys(RangePage page, Revision marker_revision) {
+  bool is_first_key_moved = false;
+  if (!page.entries.empty()) {
+    const Result<KeyValue> destination = co_await store_.get(get_current_key(page.entries[0].key));
+    if (!destination) co_return destination.error();
+    is_first_key_moved = destination->revision != 0;
+  }
   Transaction transaction;
   transaction.conditions.push_back({kUpgradeMarkerKey, marker_revision});
   if (marker_revision == 0) transaction.puts.push_back({kUpgradeMarkerKey});
@@ -73,8 +89,10 @@ Future<Status> UpgradingStore::move_keys(RangePage page, Revision marker_revisio
     if (byte_count > kMaxMovedBytes && !transaction.deletes.empty()) break;
     transaction.conditions.push_back({entry.key, entry.revision});
     transaction.deletes.push_back(entry.key);
-    transaction.puts.push_back({kKeyPrefix + entry.key.substr(kFormerKeyPrefix.size()),
-                                std::move(entry.value), entry.lease_id});
+    if (std::exchange(is_first_key_moved, false)) continue;
+    const std::string current_key = get_current_key(entry.key);
+    transaction.conditions.push_back({current_key, 0});
+    transaction.puts.push_back({current_key, std::move(entry.value), entry.lease_id});
   }
   const Result<Revision> revision = co_await store_.commit(std::move(transaction));
   if (!revision) co_return revision.error();

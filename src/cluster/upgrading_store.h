@@ -38,6 +38,8 @@ class UpgradingStore final : public KeyValueStore {
   const Time startup_deadline_ = scheduler_.now() + 1s;
   Status status_ = Error{ErrorCode::kUnavailable, "etcd has not answered yet"};
   Time next_log_time_ = Time::min();
+  /// The next transaction then moves only one key.
+  bool has_move_failed_ = false;
 };
 
 }  // namespace cuckoo::cluster

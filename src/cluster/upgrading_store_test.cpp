@@ -79,6 +79,22 @@ TEST_F(UpgradingStoreTest, ConcurrentNodesFinishAnInterruptedMoveBeforeTheirFirs
   EXPECT_TRUE(read_values(kKeyPrefix) == values);
 }
 
+TEST_F(UpgradingStoreTest, AFormerNodeThatStartsDuringTheMoveOverwritesNoMovedKey) {
+  {
+    const UpgradedNode killed_node(simulation, "host-0");
+    ASSERT_TRUE(world.run_until([&] { return read_values(kKeyPrefix).size() > 100; }, 10s));
+  }
+  values["new"] = "value";
+  ASSERT_TRUE(key_space.commit({.puts = {{kFormerKeyPrefix + "new", "value"},
+                                         {kFormerKeyPrefix + "rooms/0", "recreated"},
+                                         {kFormerKeyPrefix + "rooms/10", "recreated"}}}));
+  UpgradedNode node(simulation, "host-1");
+  world.run_for(20s);
+  EXPECT_TRUE(read_first_room(node));
+  EXPECT_TRUE(read_values(kKeyPrefix) == values);
+  EXPECT_THAT(read_values(kFormerKeyPrefix), testing::IsEmpty());
+}
+
 TEST_F(UpgradingStoreTest, IgnoresWhatAFormerNodeWritesAfterTheUpgrade) {
   const UpgradedNode first(simulation, "host-0");
   world.run_for(10s);

@@ -96,6 +96,19 @@ TEST(ClusterRecovery, InitializationIsRefusedIfEtcdOrARunningStoreHasACluster) {
   EXPECT_THAT(status.error().message, HasSubstr("`cuckoo cluster recover`"));
 }
 
+TEST(ClusterRecovery, BothCommandsRefuseKeysThatAnUpgradeHasYetToMove) {
+  StoreCluster cluster;
+  kill_all_stores(cluster);
+  cut_callers_from_etcd(cluster);
+  cluster.simulation.etcd.lose_all_data();
+  simulator::KeySpace& key_space = cluster.simulation.etcd.get_key_space();
+  ASSERT_TRUE(key_space.commit({.puts = {{cluster::kFormerKeyPrefix + "rooms/1", "record"}}}));
+  EXPECT_TRUE(initialize_cluster(cluster).has_error(ErrorCode::kConflict));
+  EXPECT_TRUE(cluster.recover_cluster({.store_ids = {"store-0"}}).has_error(ErrorCode::kConflict));
+  EXPECT_THAT(key_space.get_range({.prefix = cluster::kKeyPrefix})->entries, testing::IsEmpty())
+      << "a key under kKeyPrefix prevents the move";
+}
+
 TEST(ClusterRecovery, ForcedRecoveryUndoesAnInitializationByMistake) {
   StoreCluster cluster;
   const std::vector<TakeId> take_ids = cluster.record_takes(5);

@@ -120,10 +120,15 @@ class ClusterRecovery {
  private:
   Future<Status> check_need(pb::ClusterRecord record, cluster::Revision revision) {
     if (options_.is_forced || !record.recovery_reason().empty()) co_return Status();
+    // Read first, because an upgrade moves the keys from there.
+    const cluster::RangeRequest request{.prefix = cluster::kFormerKeyPrefix, .limit = 1};
+    const Result<cluster::RangePage> former_keys = co_await etcd_.get_range(request);
+    if (!former_keys) co_return former_keys.error();
     // The data of an earlier release has no record until a node starts.
     const Result<cluster::KeyValue> map_entry = co_await etcd_.get(kPlacementKey);
     if (!map_entry) co_return map_entry.error();
-    if (revision == 0 && map_entry->revision == 0) co_return Status();
+    if (revision == 0 && map_entry->revision == 0 && former_keys->entries.empty())
+      co_return Status();
     co_return Error{ErrorCode::kConflict,
                     "etcd has a cluster, and no node has found that it lacks data. If it is a "
                     "backup, pass --force, which ends all open rooms"};
