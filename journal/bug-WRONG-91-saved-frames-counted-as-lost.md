@@ -18,3 +18,4 @@
 No fix is possible in the client alone: a frame in flight at the kill leaves the same files whether or not a mixer saves it. A fix needs an upload response that counts the stored frames of a range, which was not attempted.
 
 **Outcome.** The upload asks a coordinator which of the missing frames the finished take lacks. See [the rule](spool-unknown-outcome.md). Tests: `SpoolTest.FramesThatAMixerSavesAfterTheLastCheckpointDoNotCountAsLost`, `UploadPermissionTest.MissingFramesAreCountedOnceTheTakeIsFinished`.
+A review found the count too high in two more cases, both fixed: past the 10,000 ranges that a manifest lists for a stem, and after the upload period, when the request was refused and every missing frame counted.

@@ -104,6 +104,17 @@ class UploadPermissionTest : public UploadFixture {
         post_request<pb::UploadResponse>(member.upload_token, make_upload_request(request)));
   }
 
+  /// For positions of the first segment in ana's stem. Returns nothing if the request fails.
+  std::optional<uint32_t> count_missing_frames(uint32_t first_index, uint32_t end_index) {
+    pb::UploadRequest request;
+    request.set_take_number(take_id.number);
+    for (uint32_t index = first_index; index < end_index; ++index)
+      protocol::append_position(*request.mutable_counted_ranges(), segment.sequence(), index);
+    const auto response = world.wait_for(
+        post_request<pb::UploadResponse>(ana.upload_token, make_upload_request(request)));
+    return response ? std::optional(response->missing_frame_count()) : std::nullopt;
+  }
+
   void jump_wall_clocks(Duration step) {
     for (const load::NodeRef& node : load::list_nodes({})) {
       if (node.role != load::Role::kMixer && node.role != load::Role::kCoordinator) continue;
@@ -635,6 +646,28 @@ TEST_F(UploadPermissionTest, MissingFramesAreCountedOnceTheTakeIsFinished) {
   const auto response = world.wait_for(
       post_request<pb::UploadResponse>(ana.upload_token, make_upload_request(request)));
   EXPECT_EQ(response->missing_frame_count(), 10 + 10 + 40 + 1);
+}
+
+TEST_F(UploadPermissionTest, MissingFramesAreCountedAfterTheUploadPeriod) {
+  world.run_for(5s);
+  ASSERT_EQ(send_upload(ana, make_upload(0, 90)), "");
+  finish_take_after(1s);
+  jump_wall_clocks(9 * 24h);
+  EXPECT_EQ(count_missing_frames(0, 100), 10);
+}
+
+TEST_F(UploadPermissionTest, MissingFramesAreCountedPastTheRangesThatAManifestLists) {
+  constexpr uint32_t kEndIndex = 21'000;
+  finish_take_after(1s);
+  jump_wall_clocks(10min);
+  for (uint32_t frame_index = 0; frame_index < kEndIndex;) {
+    pb::UploadRequest upload;
+    for (int run_count = 0; run_count < 500; ++run_count, frame_index += 2)
+      upload.MergeFrom(make_upload(frame_index, frame_index + 1));
+    ASSERT_EQ(send_upload(ana, upload), "");
+  }
+  ASSERT_EQ(read_finished_take().stems(0).frame_count(), kEndIndex / 2);
+  EXPECT_EQ(count_missing_frames(kEndIndex - 100, kEndIndex), 50);
 }
 
 TEST_F(UploadPermissionTest, FramesPastTheSongsLengthAreRefused) {

@@ -138,14 +138,16 @@ Future<Result<UploadPlan>> UploadApi::make_plan(const pb::UploadClaims& claims,
   auto pending_room = read_room_record(key_value_store_, take_id.room_id);
   co_await wait_until_ready(scheduler_, pending_room, kWindowReadTimeout);
   const bool is_room_late = !pending_room.is_ready();
-  Result<api::Take> take = co_await read_take(take_id);
+  const RangeListing listing =
+      upload.counted_ranges().empty() ? RangeListing::kAsStored : RangeListing::kComplete;
+  Result<api::Take> take = co_await read_take(take_id, listing);
   if (!take) co_return take.error();
   if (!is_room_late || has_unsettled_frame(*take, claims, upload)) {
     const Result<VersionedRecord> room = co_await pending_room;
     if (!room && !room.has_error(ErrorCode::kNotFound) &&
         has_unsettled_frame(*take, claims, upload))
       co_return room.error();
-    if (is_room_late) take = co_await read_take(take_id);
+    if (is_room_late) take = co_await read_take(take_id, listing);
     if (!take) co_return take.error();
     if (room) apply_unsettled_captures(room->record, *take);
   }
@@ -242,8 +244,8 @@ ApiReply UploadApi::list_undeclared_takes(pb::UploadClaims claims, uint32_t afte
   }
 }
 
-Future<Result<api::Take>> UploadApi::read_take(TakeId take_id) {
-  Result<api::Take> take = co_await take_reader_.get_take(take_id);
+Future<Result<api::Take>> UploadApi::read_take(TakeId take_id, RangeListing listing) {
+  Result<api::Take> take = co_await take_reader_.get_take(take_id, store::kNewestRevision, listing);
   if (!take.has_error(ErrorCode::kNotFound)) co_return std::move(take);
   const Result<bool> is_deleted = co_await store_.is_take_deleted(take_id);
   if (!is_deleted) co_return is_deleted.error();

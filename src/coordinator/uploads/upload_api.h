@@ -32,7 +32,7 @@ class UploadApi {
   ApiReply list_undeclared_takes(pb::UploadClaims claims, uint32_t after_number);
   /// Fails with kPermissionDenied if the take is deleted, so that a client can tell it from a take
   /// that may still turn up.
-  Future<Result<api::Take>> read_take(TakeId take_id);
+  Future<Result<api::Take>> read_take(TakeId take_id, RangeListing listing);
   /// For a take with a derived description. The first call starts the timeout.
   bool has_description_timed_out(TakeId take_id);
   /// Returns a lower bound of the room clock, once the take's own ticks have contradicted the wall

@@ -136,7 +136,7 @@ Result<UploadPlan> plan_upload(const api::Take& take, const pb::UploadClaims& cl
   const auto [min_current_tick, max_estimated_tick] =
       estimate_current_ticks(description, claims, now);
   const int64_t max_current_tick = std::max(max_estimated_tick, reached_tick.value_or(INT64_MIN));
-  if (take.state() == api::TAKE_STATE_FINISHED &&
+  if (take.state() == api::TAKE_STATE_FINISHED && upload.counted_ranges().empty() &&
       sealed_unix_ms < to_unix_ms(now - protocol::kUploadPeriod) &&
       min_current_tick > stop_tick + protocol::kUploadPeriod / kFrameDuration) {
     // Not a denial, because this clock can be wrong. The client gives up once its own agrees.
