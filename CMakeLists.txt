@@ -27,7 +27,11 @@ endif()
 option(CUCKOO_CLIENT_ONLY "Build only libcuckoo and its example, without server dependencies")
 
 enable_testing()
-include(cmake/dependencies.cmake)
+if(EMSCRIPTEN)
+  include(cmake/wasm_dependencies.cmake)
+else()
+  include(cmake/dependencies.cmake)
+endif()
 include(cmake/module.cmake)
 
 file(GLOB module_lists CONFIGURE_DEPENDS
@@ -36,6 +40,9 @@ file(GLOB module_lists CONFIGURE_DEPENDS
 if(CUCKOO_CLIENT_ONLY)
   list(FILTER module_lists INCLUDE REGEX
        "/(examples|src/(audio|audio/song_clock|(base|client|protocol)(/[a-z_]+)?|platform))/CMakeLists.txt$")
+endif()
+if(EMSCRIPTEN)
+  list(FILTER module_lists EXCLUDE REGEX "/(examples|platform|capi|spool_directory)/CMakeLists.txt$")
 endif()
 foreach(module_list IN LISTS module_lists)
   cmake_path(GET module_list PARENT_PATH module_directory)

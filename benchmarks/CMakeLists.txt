@@ -17,3 +17,6 @@ target_link_libraries(udp_io_benchmark PRIVATE CLI11::CLI11 cuckoo_platform_serv
 
 add_executable(event_feed_benchmark event_feed_benchmark.cpp)
 target_link_libraries(event_feed_benchmark PRIVATE CLI11::CLI11 cuckoo_coordinator cuckoo_real_etcd)
+
+add_executable(browser_relay_benchmark browser_relay_benchmark.cpp)
+target_link_libraries(browser_relay_benchmark PRIVATE cuckoo_browser_relay)

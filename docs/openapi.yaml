@@ -18,6 +18,22 @@ paths:
           description: OK
           content: {application/json: {schema: {$ref: "#/components/schemas/ClusterStatus"}}}
         default: {$ref: "#/components/responses/Error"}
+  /v1/webtransport-certificates:
+    get:
+      operationId: list_certificate_hashes
+      summary: List the hashes of the certificates that mixers present to browsers in the next 4 days
+      security: []
+      responses:
+        "200":
+          description: OK
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [sha256]
+                properties:
+                  sha256: {type: array, items: {type: string, description: Base64.}}
+        default: {$ref: "#/components/responses/Error"}
   /v1/nodes/{node_id}:
     delete:
       operationId: retire_node
@@ -776,6 +792,8 @@ components:
         node_id: {type: string}
         media_addresses: {type: array, items: {type: string}}
         tunnel_addresses: {type: array, items: {type: string}}
+        browser_port: {type: integer, description: Present if the mixer accepts browsers.}
+        websocket_url: {type: string}
     TakePage:
       type: object
       required: [takes]
@@ -927,6 +945,7 @@ components:
         frame_hash_sum: {$ref: "#/components/schemas/Id"}
         last_unlisted_frame: {$ref: "#/components/schemas/FrameRun"}
         unplayed_frame_count: {type: integer, description: "Frames after a play or seek that the device's latency kept from being sung. Any makes the participant incomplete."}
+        first_unverified_frame: {$ref: "#/components/schemas/FrameRun"}
     CaptureWindow:
       type: object
       description: The ticks at which one run of a member's app was allowed to sing.
@@ -965,6 +984,13 @@ components:
           type: array
           items: {$ref: "#/components/schemas/FrameRun"}
           description: The positions that the member declared and that have none.
+        unverified_timing_from:
+          type: object
+          description: Present if the member's app did not know its device's latency. From here on, the voice may be off the beat.
+          required: [segment, frame_index]
+          properties:
+            segment: {type: integer}
+            frame_index: {type: integer}
         undeclared_from:
           type: object
           description: Present if a run of the member's app has not declared what it captured.

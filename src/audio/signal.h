@@ -39,4 +39,10 @@ inline float compute_dot_product(std::span<const float> first, std::span<const f
   return (sums[0] + sums[2]) + (sums[1] + sums[3]);
 }
 
+/// The RMS level in dBFS, or minus infinity for silence.
+inline float compute_level_db(std::span<const float> samples) {
+  return 10 *
+         std::log10(compute_dot_product(samples, samples) / static_cast<float>(samples.size()));
+}
+
 }  // namespace cuckoo::audio

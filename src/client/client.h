@@ -48,6 +48,9 @@ class Client final : private session::SessionObserver {
   }
   void on_clock_sample(const session::ClockSample& sample) override;
   void on_mix_frame(const session::MixFrame& frame) override;
+  void on_seat_levels(const std::array<uint8_t, kMaxSeats>& levels) override {
+    observer_.on_seat_levels(levels);
+  }
   void on_frame_sending(Tick tick, uint32_t mixer_id) override {
     observer_.on_frame_sending(tick, mixer_id);
   }

@@ -110,11 +110,17 @@ class MixerNode final : public Mixer, private store::CaptureAuthority {
     Scheduler& scheduler = environment_.scheduler;
     while (true) {
       const Time start_time = scheduler.now();
-      const uint64_t start_count = options_.count_tunnel_datagrams();
+      const uint64_t tunnel_count = options_.count_tunnel_datagrams();
+      const uint64_t browser_count = options_.count_browser_datagrams();
       co_await scheduler.sleep_for(kTunnelLoadInterval);
-      const auto count = static_cast<int64_t>(options_.count_tunnel_datagrams() - start_count);
-      planner_.set_tunnel_seats(compute_tunnel_seat_count(
-          count * kFrameDuration / (scheduler.now() - start_time), options_.thread_seat_limit));
+      const auto count_members = [&](uint64_t datagram_count) {
+        return static_cast<int64_t>(datagram_count) * kFrameDuration /
+               (scheduler.now() - start_time);
+      };
+      planner_.set_tunnel_seats(compute_relay_seat_count(
+          {.tunnel_count = count_members(options_.count_tunnel_datagrams() - tunnel_count),
+           .browser_count = count_members(options_.count_browser_datagrams() - browser_count)},
+          options_.thread_seat_limit));
     }
   }
 

@@ -37,6 +37,11 @@ struct MixerOptions {
   std::vector<SocketAddress> tunnel_addresses;
   /// Returns how many datagrams the tunnels have carried to members. May be empty.
   std::function<uint64_t()> count_tunnel_datagrams;
+  /// As in pb::MixerEndpoint; 0 and empty if unset.
+  uint16_t browser_port = 0;
+  std::string websocket_url;
+  /// Like `count_tunnel_datagrams`, for WebTransport and WebSocket.
+  std::function<uint64_t()> count_browser_datagrams = [] { return 0; };
   /// Seats that one mix thread can serve on time, failover reserve included.
   uint32_t thread_seat_limit = 0;
   /// Builds each thread's engine, given its channel capacity.

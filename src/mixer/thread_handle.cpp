@@ -16,6 +16,8 @@ pb::MixerEndpoint make_endpoint(const MixerOptions& options, size_t index,
     endpoint.add_media_addresses(format_socket_address(address));
   for (const SocketAddress& address : options.tunnel_addresses)
     endpoint.add_tunnel_addresses(format_socket_address(address));
+  if (options.browser_port != 0) endpoint.set_browser_port(options.browser_port);
+  if (!options.websocket_url.empty()) endpoint.set_websocket_url(options.websocket_url);
   return endpoint;
 }
 

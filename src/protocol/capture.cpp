@@ -140,6 +140,20 @@ void add_declared_frame(pb::CaptureDeclaration& declaration, Stamp stamp, ByteSp
                                  hash_frame(stamp.segment, stamp.frame_index, payload));
 }
 
+void mark_timing_unverified(pb::CaptureDeclaration& declaration) {
+  if (declaration.has_first_unverified_frame()) return;
+  uint32_t remaining_count = kUnverifiedMarginFrames;
+  const FrameRanges& ranges = declaration.ranges();
+  for (auto range = ranges.rbegin(); range != ranges.rend() && remaining_count > 0; ++range) {
+    const uint32_t count = std::min(remaining_count, range->frame_count());
+    remaining_count -= count;
+    pb::FrameRange& frame = *declaration.mutable_first_unverified_frame();
+    frame.set_segment(range->segment());
+    frame.set_first_frame_index(range->first_frame_index() + range->frame_count() - count);
+    frame.set_frame_count(1);
+  }
+}
+
 void remove_declared_frame(pb::CaptureDeclaration& declaration, Stamp stamp, ByteSpan payload) {
   if (get_unlisted_interval(declaration).contains_stamp(stamp)) {
     return declaration.set_frame_hash_sum(declaration.frame_hash_sum() -

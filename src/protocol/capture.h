@@ -54,6 +54,11 @@ StampInterval get_unlisted_interval(const pb::CaptureDeclaration& declaration);
 
 /// `stamp` must follow every position that `declaration` lists.
 void add_declared_frame(pb::CaptureDeclaration& declaration, Stamp stamp, ByteSpan payload);
+
+/// A client can learn of an underrun this long after it.
+inline constexpr uint32_t kUnverifiedMarginFrames = 100;
+/// Unless it is set, sets first_unverified_frame to cover the newest kUnverifiedMarginFrames.
+void mark_timing_unverified(pb::CaptureDeclaration& declaration);
 /// Does nothing unless `stamp` is listed, or is in the unlisted interval.
 void remove_declared_frame(pb::CaptureDeclaration& declaration, Stamp stamp, ByteSpan payload);
 

@@ -17,6 +17,23 @@ pb::CaptureDeclaration declare_stamps(const std::set<Stamp>& stamps) {
   return declaration;
 }
 
+TEST(CaptureTest, UnverifiedTimingStartsAMarginEarlierAndNeverMoves) {
+  const auto mark_timing = [](pb::CaptureDeclaration& declaration) {
+    mark_timing_unverified(declaration);
+    const pb::FrameRange& frame = declaration.first_unverified_frame();
+    return Stamp{frame.segment(), frame.first_frame_index()};
+  };
+  pb::CaptureDeclaration short_run = declare_stamps({{2, 7}, {2, 8}});
+  EXPECT_EQ(mark_timing(short_run), (Stamp{2, 7}));
+
+  pb::CaptureDeclaration long_run;
+  for (uint32_t index = 0; index < 330; ++index)
+    add_declared_frame(long_run, {index < 300 ? 1U : 4U, index}, kCapturedPayload);
+  EXPECT_EQ(mark_timing(long_run), (Stamp{1, 330 - kUnverifiedMarginFrames}));
+  add_declared_frame(long_run, {4, 330}, kCapturedPayload);
+  EXPECT_EQ(mark_timing(long_run), (Stamp{1, 330 - kUnverifiedMarginFrames}));
+}
+
 TEST(CaptureTest, RemovingFramesEqualsNeverAddingThem) {
   SeededRandom random(1);
   const auto draw_stamp = [&] {

@@ -50,7 +50,8 @@ void transfer_stamp(auto& wire, auto& stamp) {
 
 void transfer_uplink(auto& wire, auto& packet) {
   wire.transfer_flags(packet.is_streaming, packet.is_capturing, packet.requests_repeats,
-                      packet.is_best_effort, packet.is_alarm_confirmed, packet.rejoins_on_request);
+                      packet.is_best_effort, packet.is_alarm_confirmed, packet.rejoins_on_request,
+                      packet.requests_levels);
   transfer_epoch(wire, packet.epoch);
   wire.transfer(packet.primary_health_rank);
   wire.transfer_varint(packet.applied_sequence, packet.settled_sequence,
@@ -99,10 +100,14 @@ void transfer_downlink(auto& wire, auto& packet) {
   wire.transfer(progress.saved_run_length);
   bool has_path_token = packet.path_token.has_value();
   bool has_announcements = !packet.announcements.empty();
+  bool has_seat_levels = packet.seat_levels.has_value();
   wire.transfer_flags(has_path_token, has_announcements, packet.is_overloaded, packet.has_lost_etcd,
-                      packet.may_be_replaced, packet.is_relayed);
+                      packet.may_be_replaced, packet.is_relayed, has_seat_levels);
   if (is_present(has_path_token, packet.path_token)) wire.transfer(*packet.path_token);
   if (has_announcements) wire.transfer_bytes(packet.announcements);
+  if (is_present(has_seat_levels, packet.seat_levels)) {
+    for (auto& level : *packet.seat_levels) wire.transfer(level);
+  }
   wire.transfer_count(packet.mix_count, packet.mixes.size());
   for (auto& mix : std::span(packet.mixes).first(packet.mix_count)) {
     wire.transfer_flags(mix.is_repair);

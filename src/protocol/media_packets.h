@@ -23,6 +23,10 @@ inline constexpr size_t kMinReducedPayloadBytes = 32;
 /// What a repeated mix takes of UplinkPacket::mix_byte_limit.
 inline constexpr size_t kRepeatedMixBytes = 180;
 
+/// By seat, the level of the member's frame in dB below full scale, as in RFC 6464.
+using SeatLevels = std::array<uint8_t, kMaxSeats>;
+inline constexpr uint8_t kSilentLevel = 127;
+
 struct MediaHeader {
   uint32_t session_id = 0;
   /// Starts at 1 in each direction.
@@ -60,6 +64,7 @@ struct UplinkPacket {
   bool is_alarm_confirmed = false;
   /// The client rejoins at once if its primary sets both has_lost_etcd and may_be_replaced.
   bool rejoins_on_request = false;
+  bool requests_levels = false;
   /// Not on the wire. Pads the packet to the size of one with frames.
   bool is_size_probe = false;
   Epoch epoch = 0;
@@ -137,6 +142,8 @@ struct DownlinkPacket {
   /// Present until the client echoes it from its new address.
   std::optional<uint64_t> path_token;
   ByteSpan announcements;
+  /// Only on request, and never beside announcements, so no size bound includes it.
+  std::optional<SeatLevels> seat_levels;
   uint8_t mix_count = 0;
   std::array<DownlinkMix, 2> mixes;
 };

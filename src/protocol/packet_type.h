@@ -28,6 +28,14 @@ inline PacketType get_packet_type(ByteSpan datagram) {
   return datagram.empty() ? PacketType::kInvalid : PacketType{datagram[0]};
 }
 
+inline bool is_client_packet(ByteSpan datagram) {
+  const PacketType type = get_packet_type(datagram);
+  return type == PacketType::kHello || type == PacketType::kUplink;
+}
+
+/// With a mix thread's port appended, the path of a browser's WebTransport session or WebSocket.
+inline constexpr std::string_view kBrowserMediaPath = "/v1/media/";
+
 /// Orders a room's primaries: (counter << 32) | id of the pb::MixerEndpoint.
 using Epoch = uint64_t;
 

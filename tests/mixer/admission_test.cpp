@@ -503,7 +503,7 @@ class TunnelAdmissionTest : public testing::Test {
 
   void run_tunnels(int member_count) {
     for (Duration time{}; time < 500ms; time += kFrameDuration) {
-      cluster.mixers[0].tunnel_datagram_count += member_count;
+      cluster.mixers[0].*datagram_counter += member_count;
       cluster.run_for(kFrameDuration);
     }
   }
@@ -513,7 +513,14 @@ class TunnelAdmissionTest : public testing::Test {
   }
 
   MixerCluster cluster{0};
+  uint64_t MixerHost::* datagram_counter = &MixerHost::tunnel_datagram_count;
 };
+
+TEST_F(TunnelAdmissionTest, BrowsersHaveTheirOwnPrice) {
+  datagram_counter = &MixerHost::browser_datagram_count;
+  // A seat with a browser takes 104 us of 16 ms.
+  EXPECT_NEAR(fill_mixer(true), 154, kMaxSeats);
+}
 
 TEST_F(TunnelAdmissionTest, TunnelsReduceTheCapacityWhileTheyCarryMixes) {
   // A seat with a tunnel takes 84 us of 16 ms.

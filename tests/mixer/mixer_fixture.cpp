@@ -78,6 +78,7 @@ MixerHost::MixerHost(MixerCluster& cluster, const std::string& node_id, uint32_t
       .threads = {{this, {socket.get_address()}}},
       .thread_seat_limit = MixerCluster::kThreadSeatLimit * seat_limit_factor};
   options.count_tunnel_datagrams = [this] { return tunnel_datagram_count; };
+  options.count_browser_datagrams = [this] { return browser_datagram_count; };
   options.create_engine = [](size_t capacity) {
     return engine::create_mix_engine(engine::kDefaultEngineKind, capacity);
   };

@@ -26,6 +26,7 @@ struct MixerHost final : DatagramSender {
   simulator::Socket socket;
   cluster::NodeDirectory directory;
   uint64_t tunnel_datagram_count = 0;
+  uint64_t browser_datagram_count = 0;
   std::unique_ptr<mixer::Mixer> mixer;
   bool is_mix_thread_hung = false;
   bool reaches_stores = true;

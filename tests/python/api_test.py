@@ -40,6 +40,7 @@ class ApiTest(unittest.TestCase):
         self.check_erasure()
         self.check_user_id_is_gone(cursor)
         self.check_retirement()
+        self.assertEqual(len(self.call_api("list_certificate_hashes")["sha256"]), 3)
         self.assertEqual(self.cluster.succeeded_operations, set(OPERATIONS))
 
     def test_abandoned_downloads_stop_rendering(self) -> None:
@@ -202,7 +203,8 @@ class ApiTest(unittest.TestCase):
         for operation_id, operation in OPERATIONS.items():
             arguments = {name: ids[name] for name in ids if f"{{{name}}}" in operation["path"]}
             for scheme, credential in credentials.items():
-                is_accepted = {scheme: []} in operation.get("security", SPECIFICATION["security"])
+                security = operation.get("security", SPECIFICATION["security"])
+                is_accepted = {scheme: []} in security or not security
                 if is_accepted and operation_id == "delete_take":
                     continue  # check_erasure() needs the take.
                 response = self.cluster.call_operation(operation_id, **arguments, **credential)

@@ -29,6 +29,21 @@ TEST_F(MembershipTest, AReusedSeatCarriesNoAudioOfItsPreviousMember) {
   EXPECT_LT(std::ranges::max(std::span(heard).subspan(join_position)), 1e-4);
 }
 
+TEST_F(MembershipTest, OnlyAMemberWhoAsksReceivesEachSeatsLevel) {
+  const auto tone = audio::synthesize_tone(440, 10 * kSampleRate, 0.25F);
+  const RecordingMember& singer =
+      add_member({.performer = std::make_shared<emulation::RecordedPerformer>(tone, tone)});
+  const RecordingMember& listener =
+      add_member({.role = pb::ROLE_LISTENER, .client = {.session = {.requests_levels = true}}});
+  start_song();
+  cluster.run_for(2s);
+  EXPECT_FALSE(singer.seat_levels);
+  ASSERT_TRUE(listener.seat_levels);
+  const size_t singer_index = singer.member->get_session().get_member().seat_index();
+  for (size_t index = 0; index < kMaxSeats; ++index)
+    EXPECT_NEAR((*listener.seat_levels)[index], index == singer_index ? 15 : 127, 6) << index;
+}
+
 TEST_F(MembershipTest, MembersBehindOneNatCanExchangePorts) {
   RecordingMember& first = add_member({});
   RecordingMember& second = add_member({});

@@ -39,6 +39,7 @@ class RecordingMember final : public client::ClientObserver, private PathSender 
   /// Without samples, which are in `mix`.
   std::vector<client::PlayoutReport> playouts;
   emulation::MixRecording mix;
+  std::optional<std::array<uint8_t, kMaxSeats>> seat_levels;
   std::optional<Status> end_status;
   std::vector<Error> device_errors;
   /// Made by this observer inside the audio callback.
@@ -48,6 +49,9 @@ class RecordingMember final : public client::ClientObserver, private PathSender 
   void on_frame_captured(const client::CaptureReport& report) override;
   void on_frame_played(const client::PlayoutReport& report) override;
   void on_frame_saved(Stamp /*stamp*/) override { ++saved_frame_count; }
+  void on_seat_levels(const std::array<uint8_t, kMaxSeats>& levels) override {
+    seat_levels = levels;
+  }
   void on_device_error(const Error& error) override { device_errors.push_back(error); }
   void on_ended(const Status& status) override { end_status = status; }
   void send_on_path(const Path& path, ByteSpan datagram) override {

@@ -67,6 +67,13 @@ void print_take(const api::Take& take) {
                     format_reported(link.longest_gap_ms(), "ms"), quote_text(participant.name())});
   }
   print_table(rows);
+  for (const api::Stem& stem : take.stems()) {
+    if (!stem.has_unverified_timing_from()) continue;
+    const api::FramePosition& position = stem.unverified_timing_from();
+    fmt::print(
+        "member {} may be off the beat from {:.2f} s of segment {}: its latency is unknown\n",
+        stem.member_id(), to_seconds(kFrameDuration * position.frame_index()), position.segment());
+  }
   print_passes(take);
 }
 

@@ -120,6 +120,18 @@ std::string format_recovery_command(LocalCluster& cluster) {
                      fmt::join(store_ids, ","));
 }
 
+/// Any origin is allowed, because the API's credentials are not cookies.
+Status enable_browsers(LocalCluster& cluster) {
+  for (LocalCluster::Node& node : cluster.get_nodes()) {
+    node.config.allowed_origins = {"*"};
+    if (node.config.role != config::Role::kMixer) continue;
+    const Result<SocketAddress> address = cluster.get_ports().allocate_ports(1);
+    if (!address) return address.error();
+    node.config.browser_port = address->port;
+  }
+  return {};
+}
+
 Status run_local_cluster(UpOptions options) {
   platform::EventLoop loop;
   bool is_stopping = false;
@@ -141,6 +153,7 @@ Status run_local_cluster(UpOptions options) {
   }
   LocalCluster cluster(options.cluster);
   Status status = cluster.plan_nodes();
+  if (status) status = enable_browsers(cluster);
   if (status.has_error(ErrorCode::kConflict)) {
     return Error{ErrorCode::kConflict, status.error().message + "; choose another --base-port"};
   }

@@ -38,6 +38,13 @@ std::vector<Setting> bind_role_settings(NodeConfig& config) {
         {"tunnel_advertise", &config.tunnel_advertise,
          "IP:PORT that those clients connect to. Default: the advertised media IP, with the port "
          "of tunnel_listen if that is set"},
+        {"browser_port", &config.browser_port,
+         "UDP and TCP port for browsers, on each IP of media_listen. 0: browsers cannot connect"},
+        {"websocket_url", &config.websocket_url,
+         "ws[s]://HOST[:PORT][/PATH] by which browsers without UDP reach browser_port"},
+        {"tls_cert_file", &config.tls_cert_file,
+         "PEM certificate chain for websocket_url, reread every minute. Omit it behind a proxy"},
+        {"tls_key_file", &config.tls_key_file, "PEM private key of tls_cert_file"},
         {"threads", &config.threads, "Mix threads. 0: one per core in the affinity mask"},
         {"engine", &config.engine, "Mix engine. Default: the fastest"},
         {"thread_seat_limit", &config.thread_seat_limit,
@@ -78,6 +85,8 @@ std::vector<Setting> bind_role_settings(NodeConfig& config) {
       {"max_overrun_s", &config.max_overrun_s,
        "In a song without a length, frames sung this long after the stop are refused. At least "
        "900"},
+      {"allowed_origins", &config.allowed_origins,
+       "Origins whose pages may call the API, such as https://app.example.com, or *"},
   };
 }
 

@@ -31,6 +31,8 @@ struct NodeConfig {
   std::vector<std::string> media_advertise;
   std::vector<std::string> tunnel_listen;
   std::vector<std::string> tunnel_advertise;
+  uint32_t browser_port = 0;
+  std::string websocket_url;
   std::string xdp_interface;
   uint32_t threads = 0;
   std::string engine;
@@ -55,6 +57,7 @@ struct NodeConfig {
   std::filesystem::path tls_key_file;
   bool behind_tls_proxy = false;
   uint32_t max_overrun_s = 3600;
+  std::vector<std::string> allowed_origins;
 };
 
 /// Returns the settings that config.role has. Each is both a TOML key and a flag.

@@ -1,5 +1,6 @@
 #include "app/config/addresses.h"
 #include "app/config/secret_file.h"
+#include "app/node/browser_api.h"
 #include "app/node/render_threads.h"
 #include "app/node/service.h"
 #include "coordinator/coordinator.h"
@@ -35,6 +36,10 @@ class CoordinatorService final : public Service {
     if (!api_keys) return api_keys.error();
     const auto server_options = choose_api_options(context.config);
     if (!server_options) return server_options.error();
+    const Result<http::Handler> handler = add_browser_api(context, [this](http::Request request) {
+      return coordinator_->handle_request(std::move(request));
+    });
+    if (!handler) return handler.error();
 
     platform::EventLoop& loop = context.platform.get_loop();
     coordinator::CoordinatorOptions options;
@@ -49,9 +54,7 @@ class CoordinatorService final : public Service {
     options.render_workers = render_threads_.emplace(loop, worker_count).get_workers();
     coordinator_ =
         coordinator::create_coordinator(context.environment, context.directory, std::move(options));
-    auto server = platform::start_http_server(
-        loop, *server_options,
-        std::bind_front(&coordinator::Coordinator::handle_request, coordinator_.get()));
+    auto server = platform::start_http_server(loop, *server_options, *handler);
     if (!server) return server.error();
     server_ = std::move(*server);
     return {};

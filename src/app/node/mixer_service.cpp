@@ -4,6 +4,7 @@
 #include <deque>
 
 #include "app/config/addresses.h"
+#include "app/node/browser_listeners.h"
 #include "app/node/service.h"
 #include "app/node/tunnel_listeners.h"
 #include "base/log.h"
@@ -149,7 +150,12 @@ Result<mixer::MixerOptions> choose_mixing_options(const config::NodeConfig& conf
 
 class MixerService final : public Service {
  public:
+  ~MixerService() override { tunnel_relay_.stop(); }
+
   Status start(const ServiceContext& context) {
+    if (Status status = check_browser_settings(context.config, context.directory.get_self().id());
+        !status)
+      return status;
     const std::vector<int> cores = platform::get_allowed_cores();
     if (context.config.threads > kMaxThreadCount) {
       return make_setting_error("threads", fmt::format("exceeds {}", kMaxThreadCount));
@@ -184,6 +190,7 @@ class MixerService final : public Service {
     options->count_tunnel_datagrams = [this] {
       return tunnel_relay_.get_downlink_datagram_count();
     };
+    if (Status status = accept_browsers(context.config, *options); !status) return status;
     tunnel_relay_.start(std::move(tunnel_targets_));
 
     if (thread_count >= kMixThreadsPerSendThread) add_send_threads(context, *options);
@@ -214,9 +221,29 @@ class MixerService final : public Service {
     for (const platform::MixThread& thread : threads_) thread.collect_metrics(metrics);
     metrics.push_back({"cuckoo_tunnels", "Open TLS connections of clients that cannot use UDP",
                        static_cast<double>(tunnel_relay_.get_tunnel_count())});
+    if (!browser_relay_) return;
+    metrics.push_back({"cuckoo_webtransport_connections", "Open QUIC connections of browsers",
+                       static_cast<double>(browser_relay_->get_webtransport_count())});
+    metrics.push_back({"cuckoo_websockets", "Open connections of browsers that cannot use UDP",
+                       static_cast<double>(browser_relay_->get_websocket_count())});
   }
 
  private:
+  /// Browsers share the tunnels' thread, so that one figure bounds its load.
+  Status accept_browsers(const config::NodeConfig& config, mixer::MixerOptions& options) {
+    if (config.browser_port == 0) return {};
+    browser_relay_.emplace(tunnel_relay_.get_loop(), tunnel_targets_, options.cluster_secret);
+    auto tls = open_browser_listeners(config, *browser_relay_);
+    if (!tls) return tls.error();
+    websocket_tls_ = std::move(*tls);
+    options.browser_port = config.browser_port;
+    options.websocket_url = config.websocket_url;
+    options.count_browser_datagrams = [this] {
+      return browser_relay_->get_downlink_datagram_count();
+    };
+    return {};
+  }
+
   void add_send_threads(const ServiceContext& context, mixer::MixerOptions& options) {
     Transport& transport = store_transport_.emplace(
         context.platform.get_loop(), threads_.size() / kMixThreadsPerSendThread,
@@ -280,6 +307,8 @@ class MixerService final : public Service {
   /// By the port of each thread's first advertised address.
   std::map<uint16_t, SocketAddress> tunnel_targets_;
   platform::TunnelRelay tunnel_relay_;
+  std::unique_ptr<platform::ReloadingTlsContext> websocket_tls_;
+  std::optional<platform::BrowserRelay> browser_relay_;
 };
 
 }  // namespace

@@ -247,6 +247,7 @@ void MediaChannel::receive_datagram(Time now, ByteSpan datagram,
     const uint32_t sender_id = link.get_mixer_id();
     // The handler can change the placement, which invalidates `link`.
     if (!packet.announcements.empty()) announcement_handler(packet.announcements);
+    if (packet.seat_levels) observer_.on_seat_levels(*packet.seat_levels);
     deliver_mixes(packet, sender_id);
     return;
   }
@@ -464,6 +465,7 @@ void MediaChannel::send_packet(Time now, MixerLink& link, const PacketContent& c
       .is_alarm_confirmed = alarm_time_ && link.get_acknowledged_send_time() >= alarm_start_ &&
                             !is_probing(now, link),
       .rejoins_on_request = true,
+      .requests_levels = options_.requests_levels,
       .epoch = highest_epoch_,
       .primary_health_rank = get_primary_status().health_rank,
       .applied_sequence = state_.sequence(),

@@ -100,6 +100,9 @@ class RoomSession final : public Session, public std::enable_shared_from_this<Ro
 
   void set_audio_report(const AudioReport& report) override { media_.set_audio_report(report); }
   void set_data_saver(bool is_enabled) override { media_.get_traffic().set_data_saver(is_enabled); }
+  void set_timing_unverified(bool is_unverified) override {
+    recorder_.set_timing_unverified(is_unverified);
+  }
   [[nodiscard]] size_t get_reduced_payload_bytes() const override {
     return media_.get_reduced_payload_bytes();
   }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <memory>
 
 #include "base/frame.h"
@@ -38,6 +39,8 @@ struct SessionOptions {
   /// Logs a failed leave, and frames that earlier runs of the app lost, in place of reporting them
   /// to on_ended().
   bool reports_only_own_frames = false;
+  /// Enables SessionObserver::on_seat_levels(), for 1.6 kbit/s.
+  bool requests_levels = false;
   LossRepair uplink_repair = LossRepair::kAdaptive;
   LossRepair downlink_repair = LossRepair::kAdaptive;
 };
@@ -110,6 +113,8 @@ class SessionObserver : public spool::FrameObserver {
   virtual void on_clock_sample(const ClockSample& /*sample*/) {}
   /// In arrival order. A tick can arrive twice, from two mixers or as a repair.
   virtual void on_mix_frame(const MixFrame& /*frame*/) {}
+  /// About every second tick: by seat, each member's level in dB below full scale, up to 127.
+  virtual void on_seat_levels(const std::array<uint8_t, kMaxSeats>& /*levels*/) {}
   /// Called just before each datagram that carries the frame of `tick` is sent.
   virtual void on_frame_sending(Tick /*tick*/, uint32_t /*mixer_id*/) {}
   /// Follows the last on_frame_saved(). Success if the member left or the room closed; an error if
@@ -143,6 +148,8 @@ class Session {
   virtual void set_audio_report(const AudioReport& report) = 0;
   /// Replaces SessionOptions::saves_data.
   virtual void set_data_saver(bool is_enabled) = 0;
+  /// While set, each take that gets a frame records that this voice may be off the beat.
+  virtual void set_timing_unverified(bool is_unverified) = 0;
 
   /// Assigns command.id if it is 0, and retries. Any error but kUnknownOutcome is a rejection.
   virtual Future<Result<pb::RoomEvent>> send_command(pb::Command command) = 0;

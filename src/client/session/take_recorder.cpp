@@ -93,8 +93,10 @@ bool TakeRecorder::accepts_stamp(Stamp stamp) const {
 }
 
 void TakeRecorder::add_frame(const CapturedFrame& frame) {
-  if (frame.stamp.is_recorded())
-    find_take(frame.stamp.take_number)->add_frame(frame.stamp, frame.payload);
+  if (!frame.stamp.is_recorded()) return;
+  spool::SpooledTake& take = *find_take(frame.stamp.take_number);
+  take.add_frame(frame.stamp, frame.payload);
+  if (is_timing_unverified_) take.mark_timing_unverified();
 }
 
 void TakeRecorder::advance_takes(const pb::RoomState& state, Stamp min_capture_stamp) {

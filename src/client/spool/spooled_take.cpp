@@ -185,6 +185,10 @@ void SpooledTake::add_unplayed_frame() {
   has_changed_ = true;
 }
 
+void SpooledTake::mark_timing_unverified() {
+  protocol::mark_timing_unverified(*checkpoint_.mutable_declaration());
+}
+
 void SpooledTake::close_take() {
   if (std::exchange(is_closed_, true)) return;
   checkpoint_.set_is_final(true);

@@ -19,6 +19,22 @@ void copy_frame_ranges(const google::protobuf::RepeatedPtrField<pb::FrameRange>&
   }
 }
 
+void copy_unverified_timing(const pb::TakeDescription& description, api::Stem& stem) {
+  std::optional<Stamp> first;
+  for (const pb::Participant& participant : description.participants()) {
+    if (participant.member_id() != stem.member_id()) continue;
+    for (const pb::CaptureDeclaration& declaration : participant.declarations()) {
+      if (!declaration.has_first_unverified_frame()) continue;
+      const pb::FrameRange& frame = declaration.first_unverified_frame();
+      const Stamp stamp{frame.segment(), frame.first_frame_index()};
+      first = std::min(first.value_or(stamp), stamp);
+    }
+  }
+  if (!first) return;
+  stem.mutable_unverified_timing_from()->set_segment(first->segment);
+  stem.mutable_unverified_timing_from()->set_frame_index(first->frame_index);
+}
+
 }  // namespace
 
 api::Room make_room_view(const pb::RoomState& state, bool is_reachable) {
@@ -104,6 +120,7 @@ api::Take make_finished_take_view(const pb::Manifest& manifest) {
     copy_frame_ranges(stem.ranges(), *view.mutable_ranges());
     copy_frame_ranges(stem.holes(), *view.mutable_holes());
     copy_frame_ranges(stem.missing_ranges(), *view.mutable_missing_ranges());
+    copy_unverified_timing(manifest.description(), view);
     if (!stem.has_undeclared_from()) continue;
     view.mutable_undeclared_from()->set_segment(stem.undeclared_from().segment());
     view.mutable_undeclared_from()->set_frame_index(stem.undeclared_from().frame_index());

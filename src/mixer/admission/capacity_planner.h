@@ -62,7 +62,7 @@ class CapacityPlanner {
   [[nodiscard]] bool needs_urgent_move(size_t thread_index, int seat_count) const;
 
   void replace_reservation(Reservation& reservation, const Reservation& replacement);
-  /// The time that TLS tunnels take, in seats, is deducted from the mixer's capacity.
+  /// The time that tunnels and browsers take, in seats, is deducted from the mixer's capacity.
   void set_tunnel_seats(int seat_count) { tunnel_seats_ = seat_count; }
 
   [[nodiscard]] int get_thread_capacity() const;

@@ -26,10 +26,14 @@ uint32_t compute_thread_seat_limit(const SeatCosts& costs) {
                           kBudgetPerCore / kControlCostPerMember / costs.thread_count);
 }
 
-int compute_tunnel_seat_count(int64_t member_count, uint32_t thread_seat_limit) {
+int compute_relay_seat_count(const RelayedMembers& members, uint32_t thread_seat_limit) {
   // Measured with tests/load/measure_tunnel_overload.py.
   constexpr Duration kTunnelCostPerMember = 40us;
-  return static_cast<int>(member_count * thread_seat_limit * kTunnelCostPerMember / kBudgetPerCore);
+  // Measured with benchmarks/browser_relay_benchmark.cpp; see journal/browser-transport.md.
+  constexpr Duration kBrowserCostPerMember = 60us;
+  const Duration cost =
+      members.tunnel_count * kTunnelCostPerMember + members.browser_count * kBrowserCostPerMember;
+  return static_cast<int>(thread_seat_limit * cost / kBudgetPerCore);
 }
 
 }  // namespace cuckoo::mixer

@@ -18,7 +18,13 @@ struct SeatCosts {
 /// Returns MixerOptions::thread_seat_limit.
 uint32_t compute_thread_seat_limit(const SeatCosts& costs);
 
-/// Returns the number of seats whose time relaying `member_count` members' TLS tunnels takes.
-int compute_tunnel_seat_count(int64_t member_count, uint32_t thread_seat_limit);
+/// The members whose mixes pass through the relay thread.
+struct RelayedMembers {
+  int64_t tunnel_count = 0;
+  int64_t browser_count = 0;
+};
+
+/// Returns the number of seats whose time relaying `members` takes.
+int compute_relay_seat_count(const RelayedMembers& members, uint32_t thread_seat_limit);
 
 }  // namespace cuckoo::mixer

@@ -1,5 +1,6 @@
 #include "mixer/engine/fallback_decoders.h"
 
+#include "audio/signal.h"
 #include "mixer/engine/input_gain.h"
 
 namespace cuckoo::engine {
@@ -21,6 +22,7 @@ void FallbackDecoders::decode_frame(Id id, ByteSpan packet, bool fade_out,
   auto* decoder = decoders_.get_slot<OpusDecoder>(id);
   audio::PcmFrame samples;
   if (!audio::decode_packet(decoder, packet, samples)) audio::conceal_packet(decoder, samples);
+  levels_db_[id] = audio::compute_level_db(samples);
   apply_input_gain(1, fade_out ? 0 : 1, samples);
   analyzers_[id].analyze_frame(samples, spectrum);
 }

@@ -34,6 +34,8 @@ class FallbackDecoders {
 
   /// Conceals if `packet` is empty or invalid. With `fade_out`, the frame ends in silence.
   void decode_frame(Id id, ByteSpan packet, bool fade_out, celt::Spectrum& spectrum);
+  /// Of the last frame, in dBFS.
+  [[nodiscard]] float get_level_db(Id id) const { return levels_db_[id]; }
 
  private:
   /// These fit in the time that a full thread has left.
@@ -50,6 +52,7 @@ class FallbackDecoders {
   std::vector<uint8_t> is_reserved_ = std::vector<uint8_t>(capacity_);
   SlotArray decoders_{capacity_, static_cast<size_t>(opus_decoder_get_size(1))};
   std::vector<celt::PcmAnalyzer> analyzers_ = std::vector<celt::PcmAnalyzer>(capacity_);
+  std::vector<float> levels_db_ = std::vector<float>(capacity_);
 };
 
 }  // namespace cuckoo::engine

@@ -4,6 +4,7 @@
 #include <cmath>
 
 #include "audio/limiter.h"
+#include "audio/signal.h"
 #include "mixer/engine/channel_pool.h"
 #include "mixer/engine/input_gain.h"
 
@@ -28,6 +29,7 @@ struct Channel {
   /// The gain at the end of the last frame. Empty before the first, which may continue a stream.
   std::optional<float> input_gain;
   bool is_contributing = false;
+  float level_db = -INFINITY;
   int concealed_frame_count = 0;
   int intra_frames_left = kInitialIntraFrames;
 };
@@ -63,6 +65,11 @@ class LibopusEngine final : public MixEngine {
     }
   }
 
+  float get_input_level_db(ChannelId id) override {
+    const Channel& channel = *channels_.get_slot<Channel>(id);
+    return channel.is_contributing ? channel.level_db : -INFINITY;
+  }
+
   int get_delay_samples() const override { return audio::kCodecDelaySamples; }
 
  private:
@@ -77,6 +84,7 @@ class LibopusEngine final : public MixEngine {
         audio::decode_packet(decoder, member.input, samples)) {
       room.mixed_mask |= 1U << member_index;
       channel.is_contributing = true;
+      channel.level_db = audio::compute_level_db(samples);
       channel.concealed_frame_count = 0;
     } else {
       if (!is_absent) room.concealed_mask |= 1U << member_index;

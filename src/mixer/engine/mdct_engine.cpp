@@ -110,6 +110,10 @@ class MdctEngine final : public MixEngine {
     }
   }
 
+  float get_input_level_db(ChannelId channel) override {
+    return channels_.get_slot<MdctChannel>(channel)->input.get_level_db();
+  }
+
   int get_delay_samples() const override { return 0; }
 
  private:

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <cmath>
 #include <cstdint>
 #include <functional>
 #include <memory>
@@ -63,6 +64,10 @@ class MixEngine {
   /// Mixes one frame for each of up to kMaxRoomsPerCall rooms. A channel appears at most once.
   /// The cost per member falls until a call has about 32 members. Needs 1 MB of stack.
   virtual void mix_rooms(std::span<RoomJob> rooms) = 0;
+
+  /// The level in dBFS of the channel's last input with audio, before its gain and within about
+  /// 6 dB. It is minus infinity once the channel is silent, absent or long lost.
+  [[nodiscard]] virtual float get_input_level_db(ChannelId /*channel*/) { return -INFINITY; }
 
   /// The engine may spend the time of `seat_count` members on costly senders without a reserved
   /// decoder.

@@ -42,6 +42,25 @@ TEST_P(MixEngineTest, EachMemberHearsExactlyTheOthersAligned) {
   }
 }
 
+TEST_P(MixEngineTest, ReportsEachInputsLevelBeforeItsGain) {
+  for (const int bitrate : {kBitrate, 112'000}) {
+    std::vector<Samples> voices;
+    for (const float amplitude : {0.5F, 0.02F, 0.0F, 0.5F})
+      voices.push_back(audio::synthesize_tone(440, kTestFrames * kFrameSamples, amplitude));
+    audio::EncoderSettings settings = audio::kUplinkEncoderSettings;
+    settings.bitrate = bitrate;
+    TestRoom room(GetParam(), voices, settings);
+    room.get_member(0).gain = 0.1F;
+    room.mix_until(kTestFrames - 10);
+    room.get_member(3).input_state = InputState::kAbsent;
+    room.mix_until(kTestFrames - 5);
+    EXPECT_NEAR(room.get_level_db(0), -9, 6) << bitrate;
+    EXPECT_NEAR(room.get_level_db(1), -37, 6) << bitrate;
+    EXPECT_LT(room.get_level_db(2), -100) << bitrate;
+    EXPECT_LT(room.get_level_db(3), -100) << bitrate;
+  }
+}
+
 TEST_P(MixEngineTest, OutputSizeLimitReducesOnlyThatMembersMix) {
   for (const size_t size : {2, 3}) {
     TestRoom room(GetParam(), synthesize_voices(size));

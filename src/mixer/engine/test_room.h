@@ -57,6 +57,9 @@ class TestRoom {
   }
 
   MemberJob& get_member(size_t index) { return room_.get_members()[index]; }
+  float get_level_db(size_t index) {
+    return engine_->get_input_level_db(get_member(index).channel);
+  }
   Stream& get_uplink(size_t index) { return uplinks_[index]; }
   const Stream& get_downlink(size_t index) { return downlinks_[index]; }
 

@@ -123,6 +123,13 @@ void VoiceInput::finish_frame(Spectra& spectra) {
   if (is_fading_out_) release_fallback_decoder();
 }
 
+float VoiceInput::get_level_db() const {
+  constexpr float kDecibelsPerDoubling = 6.02F;
+  if (fallback_id_) return fallback_decoders_.get_level_db(*fallback_id_);
+  if (source_ == Source::kNone || is_fading_out_) return -INFINITY;
+  return kDecibelsPerDoubling * frames_[frame_index_].log_level;
+}
+
 void VoiceInput::release_fallback_decoder() {
   if (fallback_id_) fallback_decoders_.release_decoder(*fallback_id_);
   fallback_id_.reset();

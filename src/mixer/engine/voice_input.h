@@ -45,6 +45,8 @@ class VoiceInput {
     if (source_ != Source::kPostFilteredFrame) return std::nullopt;
     return waveform_.get_frame();
   }
+  /// See MixEngine::get_input_level_db().
+  [[nodiscard]] float get_level_db() const;
   [[nodiscard]] bool has_fallback_decoder() const { return fallback_id_.has_value(); }
   void release_fallback_decoder();
 

@@ -117,6 +117,7 @@ struct MemberSession {
   bool requests_repeats = false;
   bool is_best_effort = false;
   bool rejoins_on_request = false;
+  bool requests_levels = false;
   uint16_t mix_byte_limit = UINT16_MAX;
   uint32_t applied_sequence = 0;
   /// The highest in `live_frames`.

@@ -146,6 +146,8 @@ class MixRoom {
   void count_frame(Seat& seat, bool is_mixed, bool is_concealed);
   void skip_ticks(Tick tick_count);
   void advance_tick();
+  /// Of the tick that has just been mixed.
+  [[nodiscard]] protocol::SeatLevels read_seat_levels() const;
   void send_mix(Time now, MemberSession& session, const protocol::DownlinkMix& mix);
   void append_sent_mix(const MemberSession& session, Tick tick,
                        protocol::DownlinkPacket& packet) const;

@@ -208,6 +208,17 @@ void MixRoom::count_frame(Seat& seat, bool is_mixed, bool is_concealed) {
   context_.counters.concealed_frames += is_concealed;
 }
 
+protocol::SeatLevels MixRoom::read_seat_levels() const {
+  protocol::SeatLevels levels;
+  levels.fill(protocol::kSilentLevel);
+  for (const size_t index : audible_seats_) {
+    if (!seats_[index].channel) continue;
+    const float level_db = context_.engine->get_input_level_db(*seats_[index].channel);
+    levels[index] = std::lround(std::clamp<float>(-level_db, 0, protocol::kSilentLevel));
+  }
+  return levels;
+}
+
 void MixRoom::send_mix(Time now, MemberSession& session, const protocol::DownlinkMix& mix) {
   if (session.mix_byte_limit == 0 && mix.tick % 2 != 0) return;
   protocol::DownlinkPacket packet;
@@ -215,6 +226,8 @@ void MixRoom::send_mix(Time now, MemberSession& session, const protocol::Downlin
   if (session.requests_repeats && session.applied_sequence >= view_->sequence &&
       session.has_space_for_repeat(mix.tick))
     append_sent_mix(session, mix.tick - 1, packet);
+  if (session.requests_levels && mix.tick % 2 == 0 && session.applied_sequence >= view_->sequence)
+    packet.seat_levels = read_seat_levels();
   send_downlink(now, session, packet);
   ++context_.counters.sent_mixes;
   if (session.requests_repeats) {

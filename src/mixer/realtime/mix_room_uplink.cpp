@@ -73,6 +73,7 @@ void MixRoom::record_client_state(Time arrival_time, MemberSession& session,
   session.requests_repeats = packet.requests_repeats;
   session.is_best_effort = packet.is_best_effort;
   session.rejoins_on_request = packet.rejoins_on_request;
+  session.requests_levels = packet.requests_levels;
   session.mix_byte_limit = packet.mix_byte_limit.value_or(UINT16_MAX);
   session.applied_sequence = packet.applied_sequence;
   orphaned_frame_count_ += session.save_window.skip_to(packet.first_unsaved_serial);

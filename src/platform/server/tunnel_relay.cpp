@@ -25,16 +25,13 @@ TlsContext create_tunnel_tls_context() {
   return context;
 }
 
-bool is_client_packet(ByteSpan datagram) {
-  const protocol::PacketType type = protocol::get_packet_type(datagram);
-  return type == protocol::PacketType::kHello || type == protocol::PacketType::kUplink;
-}
-
 }  // namespace
 
 TunnelRelay::TunnelRelay() : tls_(create_tunnel_tls_context()), connections_(kMaxTunnelCount) {}
 
-TunnelRelay::~TunnelRelay() {
+TunnelRelay::~TunnelRelay() { stop(); }
+
+void TunnelRelay::stop() {
   if (!thread_.joinable()) return;
   loop_.stop();
   thread_.join();
@@ -68,7 +65,7 @@ Detached TunnelRelay::serve_tunnel(StreamPointer stream) {
   });
   auto end = tunnel->run(stream, [&](ByteSpan datagram) {
     if (thread_address) {
-      if (is_client_packet(datagram)) socket->send_datagram(*thread_address, datagram);
+      if (protocol::is_client_packet(datagram)) socket->send_datagram(*thread_address, datagram);
       return;
     }
     const auto thread =

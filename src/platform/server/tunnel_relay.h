@@ -20,6 +20,10 @@ class TunnelRelay {
   Result<SocketAddress> listen(const SocketAddress& address);
   /// `threads` maps each port that a client may name to the address at which that thread receives.
   void start(std::map<uint16_t, SocketAddress> threads);
+  /// Waits for the thread to end.
+  void stop();
+  /// The thread's loop, which other relays may share.
+  EventLoop& get_loop() { return loop_; }
   /// Callable from any thread.
   [[nodiscard]] size_t get_tunnel_count() const { return tunnel_count_; }
   /// Of those sent to clients, all of whom are members. Callable from any thread.

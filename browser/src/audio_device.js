@@ -1,0 +1,179 @@
+/** @import { Session } from "./session.js" */
+/** @import { ClientOptions } from "./types.js" */
+
+import { CuckooError } from "./errors.js";
+import { LatencyTracker } from "./latency_tracker.js";
+
+export const SAMPLE_RATE_HZ = 48000;
+const DEVICE_RATES_HZ = [44100, SAMPLE_RATE_HZ];
+/** Beyond the device's buffer. In Chromium, stalls of 60 ms changed the latency, and 30 ms did not. */
+const MAX_CALLBACK_DELAY_MS = 30;
+/** For browsers that do not report it. */
+const DEFAULT_INPUT_LATENCY_MS = 10;
+
+function createContext() {
+  const context = new AudioContext({ latencyHint: "interactive" });
+  if (DEVICE_RATES_HZ.includes(context.sampleRate)) return context;
+  context.close();
+  return new AudioContext({ latencyHint: "interactive", sampleRate: SAMPLE_RATE_HZ });
+}
+
+async function openMicrophone() {
+  // These would change the latency, and treat a held note as noise.
+  const audio = { echoCancellation: false, noiseSuppression: false, autoGainControl: false };
+  return navigator.mediaDevices.getUserMedia({ audio }).catch((error) => {
+    /** @type {Record<string, import("./types.js").ErrorCode>} */
+    const codes = { NotAllowedError: "permission_denied", NotFoundError: "not_found" };
+    throw new CuckooError(codes[error.name] ?? "unavailable", `no microphone: ${error.message}`);
+  });
+}
+
+/**
+ * Returns copies of the left and right channel at SAMPLE_RATE_HZ.
+ * @param {AudioBuffer} track
+ */
+async function convertBacking(track) {
+  if (track.sampleRate !== SAMPLE_RATE_HZ || track.numberOfChannels > 2) {
+    const length = Math.ceil(track.duration * SAMPLE_RATE_HZ);
+    const context = new OfflineAudioContext(2, length, SAMPLE_RATE_HZ);
+    const source = new AudioBufferSourceNode(context, { buffer: track });
+    source.connect(context.destination);
+    source.start();
+    track = await context.startRendering();
+  }
+  const left = track.getChannelData(0).slice();
+  return [left, track.numberOfChannels === 1 ? left : track.getChannelData(1).slice()];
+}
+
+/** The microphone, the AudioContext and the worklet between them. */
+export class AudioDevice {
+  latency = new LatencyTracker();
+  /** @type {AudioWorkletNode | undefined} */
+  node;
+  #ownsContext;
+  /** @type {MediaStream | undefined} */
+  #ownStream;
+  /** @type {MediaStreamTrack & { stats?: { totalFrames: number, deliveredFrames: number } } | undefined} */
+  #track;
+  /** @type {AudioNode | undefined} */
+  #source;
+  #listeners = new AbortController();
+  #underrunCount = 0;
+  #backingVersion = 0;
+
+  /** @param {ClientOptions} options */
+  constructor({ microphone, audioContext }) {
+    const context = microphone instanceof AudioNode ? microphone.context : audioContext;
+    if (
+      context &&
+      !(context instanceof AudioContext && DEVICE_RATES_HZ.includes(context.sampleRate))
+    ) {
+      throw new CuckooError("invalid_argument", "audioContext must run at 44100 or 48000 Hz");
+    }
+    this.#ownsContext = !context;
+    /** @type {AudioContext & { playbackStats?: { underrunEvents: number } }} */
+    this.context = context ?? createContext();
+  }
+
+  /** @param {ClientOptions["microphone"]} microphone */
+  async openInput(microphone) {
+    if (microphone === undefined) microphone = this.#ownStream = await openMicrophone();
+    if (microphone instanceof AudioNode) {
+      this.#source = microphone;
+    } else if (microphone instanceof MediaStream && microphone.getAudioTracks().length > 0) {
+      [this.#track] = microphone.getAudioTracks();
+      this.#source = this.context.createMediaStreamSource(microphone);
+    } else if (microphone !== false) {
+      throw new CuckooError("invalid_argument", "microphone has no audio track or AudioNode");
+    }
+  }
+
+  /** @param {Session} session */
+  async connectSession(session) {
+    const { context } = this;
+    await context.audioWorklet.addModule(new URL("./audio_worklet.js", import.meta.url));
+    const maxCallbackIntervalMs = 1000 * context.baseLatency + MAX_CALLBACK_DELAY_MS;
+    const node = new AudioWorkletNode(context, "cuckoo-stage-client", {
+      channelCount: 1,
+      channelCountMode: "explicit",
+      outputChannelCount: [2],
+      processorOptions: {
+        ...session.runtime,
+        maxCallbackIntervalMs,
+        detectsInputGaps: Boolean(this.#track),
+      },
+    });
+    node.onprocessorerror = () => session.close(new CuckooError("internal", "the worklet failed"));
+    const { port1, port2 } = new MessageChannel();
+    node.port.postMessage({ sessionPort: port1 }, [port1]);
+    session.postMessage({ type: "connectAudio", port: port2 }, [port2]);
+    this.#source?.connect(node);
+    node.connect(context.destination);
+    this.node = node;
+
+    /** @type {(target: EventTarget | undefined, name: string) => void} */
+    const watchEvent = (target, name) =>
+      target?.addEventListener(name, () => this.latency.recordDisturbance("device_changed"), {
+        signal: this.#listeners.signal,
+      });
+    watchEvent(navigator.mediaDevices, "devicechange");
+    for (const name of ["statechange", "sinkchange"]) watchEvent(context, name);
+    for (const name of ["mute", "ended"]) watchEvent(this.#track, name);
+    // Without a user's gesture this stays pending until the app resumes the context.
+    context.resume().catch(() => {});
+    return node;
+  }
+
+  /**
+   * Looks for underruns, and gives the worklet the latency.
+   * @param {import("./internal.js").SharedState} shared
+   */
+  updateLatency(shared) {
+    const { context } = this;
+    const { totalFrames = 0, deliveredFrames = 0 } = this.#track?.stats ?? {};
+    const droppedInputCount = totalFrames - deliveredFrames;
+    const count =
+      Atomics.load(shared.stallCount, 0) +
+      (context.playbackStats?.underrunEvents ?? 0) +
+      droppedInputCount;
+    if (count !== this.#underrunCount) this.latency.recordDisturbance("underrun");
+    this.#underrunCount = count;
+    // The browser's figure fluctuates, and a change in mid-song would move the voice.
+    if (Atomics.load(shared.backingPosition, 0) < 0) {
+      /** @type {MediaTrackSettings & { latency?: number } | undefined} */
+      const settings = this.#track?.getSettings();
+      const inputMs = settings?.latency ? 1000 * settings.latency : DEFAULT_INPUT_LATENCY_MS;
+      this.latency.setReportedLatency({
+        inputMs: settings ? inputMs : 0,
+        outputMs: 1000 * (context.baseLatency + (context.outputLatency ?? 0)),
+      });
+    }
+    const { inputMs, outputMs } = this.latency.getLatency();
+    Atomics.store(shared.inputLatencyUs, 0, 1000 * inputMs);
+    Atomics.store(shared.outputLatencyUs, 0, 1000 * outputMs);
+  }
+
+  /** @param {AudioBuffer | null} track */
+  async setBacking(track) {
+    if (track !== null && !(track instanceof AudioBuffer)) {
+      throw new CuckooError("invalid_argument", "track must be an AudioBuffer or null");
+    }
+    const version = ++this.#backingVersion;
+    const backing = track ? await convertBacking(track) : [new Float32Array(), new Float32Array()];
+    if (version !== this.#backingVersion) return;
+    this.node?.port.postMessage({ backing }, [...new Set(backing.map(({ buffer }) => buffer))]);
+  }
+
+  close() {
+    this.#listeners.abort();
+    for (const track of this.#ownStream?.getTracks() ?? []) track.stop();
+    this.node?.port.postMessage({ isClosed: true });
+    this.node?.disconnect();
+    try {
+      if (this.node) this.#source?.disconnect(this.node);
+    } catch {
+      // The app has disconnected its own node.
+    }
+    if (this.#ownsContext) this.context.close().catch(() => {});
+  }
+}

@@ -1,0 +1,47 @@
+import { AudioDevice, SAMPLE_RATE_HZ } from "./audio_device.js";
+import { BrowserClient } from "./client.js";
+import { checkNumber, CuckooError, decodeError } from "./errors.js";
+import { checkSessionOptions, Session } from "./session.js";
+
+export { CuckooError };
+
+/** @type {typeof import("./types.js").createClient} */
+export async function createClient(options) {
+  const sessionOptions = checkSessionOptions(options);
+  const device = new AudioDevice(options);
+  const pendingSession = Session.start(sessionOptions, device.context.sampleRate);
+  const pendingInput = device.openInput(options.microphone);
+  try {
+    const [session] = await Promise.all([pendingSession, pendingInput]);
+    return new BrowserClient(session, device, await device.connectSession(session));
+  } catch (error) {
+    pendingSession.then((session) => session.close(null)).catch(() => {});
+    pendingInput.catch(() => {}).then(() => device.close());
+    throw error instanceof CuckooError ? error : new CuckooError("unsupported", String(error));
+  }
+}
+
+/** @type {typeof import("./types.js").uploadSpool} */
+export async function uploadSpool(options) {
+  const sessionOptions = checkSessionOptions(options);
+  const { timeoutMs = 30_000 } = options;
+  const deadline = performance.now() + checkNumber("timeoutMs", timeoutMs, 0, Infinity);
+  const session = await Session.start(sessionOptions, SAMPLE_RATE_HZ);
+  /** @type {CuckooError | null} */
+  const failure = await new Promise((resolve) => {
+    session.onMessage = ({ type, error, spool }) => {
+      if (type === "ended") resolve(error);
+      else if (spool.pendingTakeCount === 0 || performance.now() > deadline) session.close(null);
+    };
+  });
+  if (failure) throw failure;
+  if (session.status.spool.lossError) throw decodeError(session.status.spool.lossError);
+  const status = session.getSpoolStatus();
+  if (status.recoveryError) throw new CuckooError("unavailable", status.recoveryError);
+  if (status.pendingTakeCount === 0) return status;
+  throw new CuckooError(
+    "unavailable",
+    `${status.unsavedFrameCount} frames of ${status.pendingTakeCount} takes are still in the ` +
+      `spool: ${status.uploadError ?? "the timeout passed"}`,
+  );
+}

@@ -1,0 +1,240 @@
+// The public interface of the package. docs/browser.md in the project's repository is the guide.
+
+export type ErrorCode =
+  | "invalid_argument"
+  /** The ticket is forged or expired. */
+  | "unauthenticated"
+  /** The ticket is revoked, the role does not allow the command, or the microphone was denied. */
+  | "permission_denied"
+  | "not_found"
+  /** The call does not apply to the current state. */
+  | "conflict"
+  | "rate_limited"
+  | "no_capacity"
+  /** The call had no effect, and can be retried. */
+  | "unavailable"
+  /** The command may still take effect, or frames may be lost. */
+  | "unknown_outcome"
+  | "data_loss"
+  | "internal"
+  /** The browser, the page or the cluster lacks a feature that the message names. */
+  | "unsupported";
+
+/** Every promise of this package rejects with one. */
+export class CuckooError extends Error {
+  constructor(code: ErrorCode, message: string);
+  readonly code: ErrorCode;
+}
+
+export interface SpoolOptions {
+  /** Origins of one cluster's coordinators, such as "https://stage.example.com:7400". */
+  coordinators: string[];
+  /** A site that uses several clusters needs a name for each. Default: "default". */
+  spoolName?: string;
+}
+
+export interface ClientOptions extends SpoolOptions {
+  /**
+   * Default: the default microphone without echo cancellation, noise suppression and gain control.
+   * `false` sends silence, and suits a listener. An AudioNode brings its own AudioContext.
+   */
+  microphone?: MediaStream | AudioNode | false;
+  /** At 44,100 or 48,000 Hz. Default: a new one, which the client also closes. */
+  audioContext?: AudioContext;
+}
+
+export interface Member {
+  userId: string;
+  name: string;
+  role: "listener" | "singer" | "host";
+  isSelf: boolean;
+  /** By the room, not by `Client.setMuted`. */
+  isMuted: boolean;
+  isReady: boolean;
+  gainDb: number;
+}
+
+export interface Song {
+  id: string;
+  trackHash: string;
+  /** The take ends here, rounded up to 20 ms. 0: it ends only by `stop`. */
+  durationMs: number;
+}
+
+/** The room once its announced commands have taken effect. */
+export interface Room {
+  roomId: string;
+  sequence: number;
+  playback: "stopped" | "playing" | "paused";
+  takeId: string | null;
+  song: Song | null;
+  members: Member[];
+}
+
+/** Whether the voice is known to be on the beat. */
+export interface Timing {
+  isVerified: boolean;
+  /**
+   * Why it is not: the latency is the browser's estimate or the app's, or since the calibration the
+   * audio had an underrun or the device changed.
+   */
+  reason: "not_calibrated" | "set_by_app" | "underrun" | "device_changed" | null;
+  /** The sum of the input and output latency that is in use. */
+  roundTripMs: number;
+}
+
+export interface LinkStatus {
+  /** The mixer answered within the last second. */
+  isConnected: boolean;
+  /** To the room's primary mixer. */
+  transport: "webtransport" | "websocket" | null;
+  roundTripMs: number;
+  /** The time allowed for the uplink. */
+  leadMs: number;
+  /** The room's deadline plus the time allowed for the downlink. */
+  playoutDelayMs: number;
+  driftPpm: number;
+  concealedFrameCount: number;
+}
+
+/** Counts this client's 20 ms frames, and those that earlier pages left in the spool. */
+export interface SpoolStatus {
+  savedFrameCount: number;
+  unsavedFrameCount: number;
+  /** Refused by the servers, or lost from the spool. */
+  abandonedFrameCount: number;
+  pendingTakeCount: number;
+  /** Set while unsaved frames are only in memory, so that closing the tab loses them. */
+  storageError: string | null;
+  /** Set if files of an earlier page could not be read. They stay for a later attempt. */
+  recoveryError: string | null;
+  /** The failure of the last upload, which will be retried. */
+  uploadError: string | null;
+}
+
+export interface Status {
+  /** Null until the join. */
+  room: Room | null;
+  link: LinkStatus;
+  spool: SpoolStatus;
+  timing: Timing;
+  /** By `Client.setMuted`. */
+  isMuted: boolean;
+}
+
+/** A command that the room has applied. Every member receives these in the same order. */
+export interface RoomCommand {
+  sequence: number;
+  kind:
+    | "play"
+    | "pause"
+    | "seek"
+    | "stop"
+    | "join"
+    | "leave"
+    | "remove"
+    | "close"
+    | "set_song"
+    | "set_ready"
+    | "set_muted"
+    | "set_gain";
+  /** The member whom the command concerns. */
+  userId: string | null;
+  /** The room after the command. Play, pause, seek and stop take effect up to 1 s later. */
+  room: Room;
+}
+
+export interface ClientEvents {
+  /** The room's state was replaced: at the join, and after events were missed. */
+  joined: Room;
+  command: RoomCommand;
+  /** Follows a play, pause, seek, stop or close that took effect before this member heard of it. */
+  lateCommand: { sequence: number; latenessMs: number };
+  /** About 20 times a second. */
+  status: Status;
+  /** `isVerified` or `reason` has changed. */
+  timing: Timing;
+  /** The device's real sample rate cannot be followed, so the voice has gaps or is off the beat. */
+  deviceError: CuckooError;
+  /** The spool cannot write the current take, so closing the tab would lose its unsaved frames. */
+  spoolError: CuckooError;
+  /** The last event. Null only if the member left or the room closed, with every frame saved. */
+  ended: CuckooError | null;
+}
+
+/** One member of one room. After `ended` it has released the microphone, and cannot join again. */
+export interface Client {
+  readonly audioContext: AudioContext;
+  /** Plays the backing track and the other voices. It is connected to the context's destination. */
+  readonly outputNode: AudioNode;
+
+  /** Returns a function that removes the listener. */
+  on<Name extends keyof ClientEvents>(
+    name: Name,
+    listener: (value: ClientEvents[Name]) => void,
+  ): () => void;
+
+  /** `ticket` comes from the app's backend, and names the room, the user and the role. */
+  join(ticket: string): Promise<Room>;
+  /** Stops capturing, waits until every frame is saved, and frees the seat. Rejects like `ended`. */
+  leave(): Promise<void>;
+  /** Ends at once, as closing the tab does. Unsaved frames stay in the spool. */
+  close(): Promise<void>;
+
+  /** At most 50 ms old. */
+  getStatus(): Status;
+  /**
+   * By user id, the approximate level of each member's microphone as the mixer receives it, before
+   * the member's gain: from -127 (silent, muted or absent) to 0 dBFS.
+   */
+  getLevels(): Map<string, number>;
+  /** The point of the backing track that is audible now, or null while no song plays. */
+  getBackingPositionMs(): number | null;
+
+  /** Mono or stereo, at any sample rate. The client keeps a copy. */
+  setBacking(track: AudioBuffer | null): Promise<void>;
+  /** A muted microphone sends and saves nothing. Other members are not told. */
+  setMuted(isMuted: boolean): void;
+  /** For metered links: sends and receives each frame once. */
+  setDataSaver(isEnabled: boolean): void;
+
+  /**
+   * Plays three chirps in 3.3 s, finds them in the microphone, and uses the measured latency. It
+   * holds for this page load only. Rejects with "not_found" if the microphone does not hear the
+   * output, as with headphones, and with "conflict" during a song or if the latency varies.
+   */
+  calibrate(): Promise<Timing>;
+  /** Corrects the latency by ear, from 0 to 1,000 ms. More moves the voice earlier. */
+  setRoundTripLatency(roundTripMs: number): void;
+
+  // Each of these resolves when the room has applied the command.
+  play(): Promise<void>;
+  pause(): Promise<void>;
+  /** `positionMs` is rounded down to 20 ms. */
+  seek(positionMs: number): Promise<void>;
+  stop(): Promise<void>;
+  /** Only while the room is stopped. */
+  setSong(song: Pick<Song, "id"> & Partial<Song>): Promise<void>;
+  /** Tells the room whether this member has the song's track. */
+  setReady(isReady: boolean): Promise<void>;
+  /** Naming another member requires a host. */
+  setMemberMuted(userId: string, isMuted: boolean): Promise<void>;
+  /** Naming another member requires a host. `gainDb` is from -40 to 12. */
+  setMemberGain(userId: string, gainDb: number): Promise<void>;
+  /** Requires a host. Frees the user's seat and revokes the user's tickets. */
+  removeMember(userId: string): Promise<void>;
+}
+
+/**
+ * Opens the microphone and the audio output, and starts uploading what earlier pages left in the
+ * spool. Call it from a click's handler. The page must be cross-origin isolated.
+ */
+export function createClient(options: ClientOptions): Promise<Client>;
+
+/**
+ * Uploads what closed pages left in the spool, without a microphone or a ticket. Call it at each
+ * visit: uploads are accepted for 7 days. Rejects with "data_loss" if it gave up a frame, with
+ * "unknown_outcome" if a crashed page may have captured more than the spool held, and with
+ * "unavailable" if a later call has to continue. `timeoutMs` is 30,000 by default.
+ */
+export function uploadSpool(options: SpoolOptions & { timeoutMs?: number }): Promise<SpoolStatus>;

@@ -1,0 +1,49 @@
+#pragma once
+
+#include "platform/browser/handshake_limiter.h"
+#include "platform/browser/media_router.h"
+#include "platform/browser/quic_connection.h"
+#include "platform/browser/rotating_certificate.h"
+
+namespace cuckoo::platform {
+
+/// Serves one WebTransport session per QUIC connection, and carries its datagrams unchanged. A
+/// connection keeps the certificate of its handshake. It must live as long as the loop runs.
+class WebTransportServer {
+ public:
+  /// `socket` sends QUIC packets, which can exceed kMaxDatagramBytes.
+  WebTransportServer(Scheduler& scheduler, DatagramSender& socket, MediaRouter& router,
+                     const protocol::Key& cluster_secret);
+  ~WebTransportServer();
+
+  void receive_packet(const SocketAddress& source, ByteSpan packet);
+  /// Callable from any thread.
+  [[nodiscard]] size_t get_connection_count() const { return connection_count_; }
+
+ private:
+  class Session;
+
+  void accept_connection(const SocketAddress& source, ByteSpan packet);
+  /// Returns the destination id of the client's first packet if `initial` has a valid token.
+  std::optional<ngtcp2_cid> verify_retry_token(const SocketAddress& source,
+                                               const ngtcp2_pkt_hd& initial);
+  void send_retry(const SocketAddress& source, const ngtcp2_pkt_hd& initial);
+  const RotatingCertificate& get_current_certificate();
+  /// Runs while there is a session.
+  Detached poll_sessions();
+
+  Scheduler& scheduler_;
+  DatagramSender& socket_;
+  MediaRouter& router_;
+  const protocol::Key cluster_secret_;
+  const protocol::Key retry_secret_;
+  RotatingCertificate certificate_;
+  std::optional<int64_t> certificate_period_;
+  HandshakeLimiter handshake_limiter_;
+  std::map<std::string, Session*, std::less<>> sessions_by_connection_id_;
+  std::vector<std::unique_ptr<Session>> sessions_;
+  bool is_polling_ = false;
+  std::atomic<size_t> connection_count_ = 0;
+};
+
+}  // namespace cuckoo::platform
