@@ -1,7 +1,8 @@
 """A singer with an uplink of 100 kbit/s misses 0.6 s of datagrams just as the backend mutes them.
 
 The singer is unmuted after 1 s, sings for 8 s more, and stays in the room after the stop.
-Right result: the backlog then shrinks at least half as fast as in the control, which has no mute.
+Right result: the backlog is then saved at 15 frames a second or more. Commit 3f11dee7 saved 18
+to 20. Control: the same without the mute, whose rate varies widely and is only printed.
 """
 
 import contextlib
@@ -11,9 +12,12 @@ from measurement import Verdict, run_measurement
 from support.app import Device
 from support.cluster import Cluster
 from support.firewall import run_nft
+from support.polling import poll_until
 from support.sandbox import Sandbox
 
-MEASUREMENT_S = 10
+MIN_FRAMES_PER_S = 15
+# A backlog below this is that of a healthy link.
+SMALL_BACKLOG_FRAME_COUNT = 50
 
 
 def limit_uplink(sandbox, name):
@@ -48,15 +52,16 @@ def measure_saving_rate(prefix, is_muted):
             room.send_command("set_muted", user_id=device.name, flag=False)
         time.sleep(8.6)
         room.send_command("stop")
-        initial_count = app.get_status()["saved_frame_count"]
-        time.sleep(MEASUREMENT_S)
-        return (app.get_status()["saved_frame_count"] - initial_count) / MEASUREMENT_S
+        start_time, initial_count = time.monotonic(), app.get_status()["saved_frame_count"]
+        poll_until(lambda: app.get_status()["unsaved_frame_count"] < SMALL_BACKLOG_FRAME_COUNT)
+        saved_count = app.get_status()["saved_frame_count"] - initial_count
+        return saved_count / (time.monotonic() - start_time)
 
 
 def measure(prefix):
     rate, control_rate = (measure_saving_rate(prefix, is_muted) for is_muted in (True, False))
     figure = f"{rate:.0f} frames are saved per second (control: {control_rate:.0f})"
-    return Verdict(rate >= control_rate / 2, figure, control_rate > 0)
+    return Verdict(rate >= MIN_FRAMES_PER_S, figure, control_rate > 0)
 
 
 if __name__ == "__main__":
