@@ -17,7 +17,7 @@ The other 29 files were helpers, the runner, its list and the history recorder a
 A test asserts an outcome and no duration. Where a script checked that a call returns within its timeout on a slow disk, the test hangs the disk for good, and checks that the call returns.
 Data is on a tmpfs, because syncs on a shared disk can start elections in etcd. A small tmpfs and a preloaded library replace the ext4 images and `fsfreeze`, which need loop devices that all tests would share.
 
-Measured on 4 cores of a machine with a load average of 60 to 95: the 72 tests take 167 s with 16 workers. One failure came from a test: it killed a shell, and started etcd before the shell's etcd had closed its port.
+Measured on 4 cores of a machine with a load average of 50 to 95: the 72 tests take 139 to 174 s with 16 workers. One failure came from a test: it killed a shell, and started etcd before the shell's etcd had closed its port.
 
 ## Do the ported tests still find their bugs?
 
@@ -42,7 +42,7 @@ Three cases of the feed and partition tests pass there too, and their other case
 - **MISS-51.** After a late mute, a backlog on a slow uplink drains at 5 frames a second instead of 17, because the refused frames move it to HTTP.
 - **SEC-12.** If a peer restarts while a store begins its rebuild, `damaged-*` now stays until an operator deletes it. That is deliberate, and erasures report it.
 
-WRONG-9 and LOSS-17 changed deliberately too; their rows say how. The script of HANG-8 no longer runs, because it sends commands that now need two stores.
+LOSS-17 changed deliberately too; its rows say how. The script of HANG-8 no longer runs, because it sends commands that now need two stores.
 
 ## Every script
 
@@ -181,7 +181,7 @@ It can be a unit test of the faulty rule, and need not repeat the script's scena
 | `history/export_sync_error_exit_status.py` | LOSS-44 | Ported to `test_command_io_errors.py::test_export_exits_with_1_after_a_failed_sync` |
 | `known/new_data_directory_not_synced.py` | LOSS-44 | Ported to `test_store_faults.py::test_new_data_directory_is_synced_in_its_parent` |
 | `mixer/relayed_seek_ignored_by_mix_thread.py` | MISS-1 | Covered by `Announcements.ExtendATimelineWhateverTheWireTypesOfOtherFields` |
-| `mixer/one_member_cut_from_primary.py` | MISS-2 | Covered by `SingingRoom.OneSingerWhoIsCutFromThePrimaryIsStillHeardAndSaved` |
+| `mixer/one_member_cut_from_primary.py` | MISS-2 | Covered by `RelayTest.GapIsWithinTheLimitUpToARoundTripOf180Milliseconds` |
 | `history/rack_lost_after_rebalancing.py` | MISS-3 | Covered by `AdmissionTest.FreeSeatsAreKeptForTheExcessOfOtherMixers`, `Admission.MixersReturnToTheirSeatLimitsAfterARackIsLostBeforeRebalancing` |
 | `history/rack_restart_overadmits.py` | MISS-3 | Covered by `AdmissionTest.FreeSeatsAreKeptForTheExcessOfOtherMixers`, `Admission.MixersReturnToTheirSeatLimitsAfterARackIsLostBeforeRebalancing` |
 | `mixer/restarted_mixer_overadmits.py` | MISS-3 | Covered by `Admission.ReplacementMixerKeepsItsSeatsForTheRoomsOfOverloadedPeers` |
@@ -224,13 +224,13 @@ It can be a unit test of the faulty rule, and need not repeat the script's scena
 | `store/take_revised_event_late.py` | MISS-30 | Covered by `SealerCrash.RevisionKeyIsDeletedWithin30SecondsOfTheUpload` |
 | `operator/up_deletes_foreign_client_file.py` | MISS-31 | Covered by `RealProcessUpTest.ReplacesAndRemovesOnlyItsOwnClientFile` |
 | `operator/start_afresh_keeps_takes.py` | MISS-32 | Covered by `Trust.OperatorCanStartAfreshOnEmptyDirectories` |
-| `gap_on_recorded_links.toml` | MISS-39 | Covered by `SlowPromisedLimitTest.GapBehindADelaySpikeThatDrainsSlowly` |
+| `gap_on_recorded_links.toml` | MISS-39 | Covered by `SlowPromisedLimitTest.GapBehindADelaySpikeThatDrainsSlowly` (a known issue) |
 | `history/large_rack_has_no_standbys.py` | MISS-40 | Covered by `PeerSet.EveryMixerOfALargeRackHasTwoPeersInOtherRacks` |
 | `history/tunnel_singer_silent_in_drain.py` | MISS-41 | Covered by `SingingRoom.DrainWaitsForAMemberWhoIsSlowToReachTheTarget` |
 | `operator/corrupt_chunks_raise_no_alert.py` | MISS-43 | Covered by `Fault.TruncatedChunkIsCountedWhetherARepairOrAReadReplacesIt` |
 | `operator/failed_start_consumes_accept_data_loss.py` | MISS-45 | Covered by `RealProcessCommandTest.StoreThatFailsToStartKeepsItsAcceptDataLossFile` |
 | `history/commands_fail_in_empty_room_failover.py` | MISS-47 | Covered by `RoomWithoutConnectedMembersTest.CommandAppliesWithinTwoSecondsOfACrash` |
-| `history/slow_etcd_cut_in_large_cluster.py` | MISS-48 | Covered by `SlowControlPlaneLimitTest.PrimaryCutFromEtcdInALargeCluster` |
+| `history/slow_etcd_cut_in_large_cluster.py` | MISS-48 | Covered by `SlowControlPlaneLimitTest.PrimaryCutFromEtcdInALargeCluster` (a known issue) |
 | `operator/corrupt_index_ends_drain.py` | MISS-49 | Covered by `Placement.QuarantineDoesNotEndADrain` |
 | `history/standby_stays_in_primary_rack.py` | MISS-50 | Covered by `Admission.StandbysLeaveTheRackOfANewPrimary` |
 | `mixer/muted_singer_on_slow_uplink.py` | MISS-51 | Tool: `measure_backlog_after_late_mute.py` (the bug is back since 6815ff5c) |
@@ -246,18 +246,18 @@ It can be a unit test of the faulty rule, and need not repeat the script's scena
 | `operator/etcd_lost_runbook_fails.py` | MISS-65 | Ported to `test_etcd_runbooks.py::test_runbook_starts_every_member_of_a_new_etcd` |
 | `history/open_take_during_etcd_stall.py` | MISS-67 | Covered by `TakeApiTest.OpenTakeIsShownAfterAStallOfEtcd` |
 | `history/drain_leaves_no_standby.py` | MISS-68 | Covered by `Admission.DrainOfTheOnlyOtherRackMovesTheStandbysToThePrimarysRack` |
-| `history/cut_after_two_moves.py` | MISS-69 | Covered by `SingingRoom.FailoversDoNotDelayTheMoveForASingerWhoIsCutFromThePrimary` |
+| `history/cut_after_two_moves.py` | MISS-69 | Covered by `RelayTest.LastingAlarmNeitherMovesTheRoomNorRaisesAnotherMembersUplink`, `RelayTest.RelayedMemberFollowsAFailover` (neither moves the room twice first; the singer is now relayed, and the delay of a move is deleted) |
 | `history/last_mixer_stops_saving_without_etcd.py` | MISS-70 | Covered by `SaveFenceTest.PrimarySavesWithoutEtcdAfterBothStandbysCrashAndTwoStoresRestart` |
 | `history/full_queue_taken_for_longer_route.py` | MISS-73 | Covered by `ClientLinkTest.AFullQueueThatWasTakenForALongerRouteLowersTheBitrate` |
 | `history/fence_stays_beside_previous_mixers.py` | MISS-74 | Withdrawn: needs a program of f00763d or 0.1.0 |
-| `history/failover_to_distant_standby.py` | MISS-75 | Covered by `SingingRoom.FailoverToAMoreDistantStandby` |
+| `history/failover_to_distant_standby.py` | MISS-75 | Covered by `SingingRoom.FailoverToAMoreDistantStandby` (a known issue) |
 | `client/checkpoints_exceed_spool_limit.py` | MISS-76 | Covered by `SpoolTest.CheckpointsOfTakesPastTheLimitStayWithinIt` |
 | `history/rejoin_refused_after_drains.py` | MISS-77 | Withdrawn: a second join succeeds while two of the room's stores are down |
 | `history/rejoin_refused_after_primary_drains.py` | MISS-78 | Withdrawn: a second join succeeds while two of the room's stores are down |
 | `history/lease_beside_previous_stores.py` | MISS-79 | Withdrawn: needs a program of f00763d or 0.1.0 |
 | `operator/drain_ends_at_reboot.py` | MISS-82 | Covered by `Placement.DrainOutlastsTheRemovalOfItsStoreUnlessTheDiskIsNew` |
 | `api/pause_past_song_end.py` | MISS-83 | Covered by `TakeEndTest.OnlyAPausePastTheSongsEndStopsTheTake` |
-| `history/grace_period_restarts_after_recovery.py` | MISS-85 | Covered by `TakeEndTest.GracePeriodRestartsAfterARecovery` |
+| `history/grace_period_restarts_after_recovery.py` | MISS-85 | Covered by `TakeEndTest.GracePeriodRestartsAfterARecovery` (a known issue) |
 | `history/restarted_store_never_verified.py` | MISS-87 | Covered by `SaveFenceTest.LastMixerSavesWithoutEtcdAndOneStore`, `SaveFenceTest.PrimarySavesWithoutEtcdAfterBothStandbysCrashAndTwoStoresRestart` |
 | `known/timeline_passes_song_end.py` | MISS-88 | Ported to `test_song_end.py::test_timeline_ends_with_the_song_although_the_mixers_were_frozen` |
 | `client/own_mute_lost_in_suspension.py` | SEC-1 | Covered by `InstanceTest.OwnMuteOutlastsASeatTimeout` |
@@ -307,10 +307,10 @@ It can be a unit test of the faulty rule, and need not repeat the script's scena
 | `operator/new_machines_form_new_cluster.py` | WRONG-6 | Withdrawn: a new, lost or restored etcd is handled without a command; the new promise is tested by `ClusterRecovery.EmptyStoresFormNoClusterWithoutACommand` |
 | `client/spool_read_error.py` | WRONG-7 | Ported to `test_spool_recovery.py::test_upload_command_fails_on_a_read_error_and_the_next_one_completes` |
 | `client/spool_tail_damage.py` | WRONG-8 | Ported to `test_spool_recovery.py::test_damage_to_the_end_of_the_log_is_reported` |
-| `client/full_shared_memory_gives_false_loss.py` | WRONG-9 | Ported to `test_spool_recovery.py::test_kill_with_one_full_filesystem_loses_nothing` (the outcome has changed: no frame is lost, but the stem stays incomplete) |
+| `client/full_shared_memory_gives_false_loss.py` | WRONG-9 | Ported to `test_spool_recovery.py::test_kill_with_one_full_filesystem_loses_nothing` |
 | `client/read_only_disk_gives_false_loss.py` | WRONG-9 | Ported to `test_spool_recovery.py::test_files_that_cannot_be_removed_cause_no_false_loss`; covered by `ThreadedSpoolDirectoryTest.KeepsTheVolatileCopyUntilTheDiskCopyIsRemoved` |
 | `known/failed_spool_disk_gives_complete_stem.py` | WRONG-9 | Ported to `test_spool_recovery.py::test_kill_with_a_hung_disk_loses_nothing`; covered by `SpoolTest.AKillAfterFailedWritesIsAnErrorAndDeclaresNothing` |
-| `known/kill_and_reboot_reports_loss.py` | WRONG-9 | Ported to `test_spool_recovery.py::test_kill_and_orderly_reboot_lose_nothing_and_leave_the_end_unknown`, `test_spool_recovery.py::test_kill_with_a_hung_disk_and_a_reboot_reports_an_unknown_end` (the same changed outcome) |
+| `known/kill_and_reboot_reports_loss.py` | WRONG-9 | Ported to `test_spool_recovery.py::test_kill_and_orderly_reboot_lose_nothing`, `test_spool_recovery.py::test_kill_with_a_hung_disk_and_a_reboot_reports_an_unknown_end` (after the hang, the upload now reports an unknown end) |
 | `known/power_loss_gives_short_complete_stem.py` | WRONG-9 | Covered by `SpoolTest.APowerLossDuringATakeIsAnErrorAndDeclaresNothing` |
 | `client/disk_full_before_take.py` | WRONG-10 | Covered by `SpoolTest.AKillWithAFullOrHungDiskLosesNothing`, `SpoolTest.ARebootAfterATakeOnAFullDiskIsAnError` |
 | `operator/upgrade_marks_short_stem_complete.py` | WRONG-11 | Covered by `InstanceTest.UnconfirmedRunOfTheFirstReleaseStaysUndeclared` |
