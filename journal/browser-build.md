@@ -13,7 +13,7 @@ opus, nettle and protobuf come from the sources of the installed Debian packages
 |---|---|
 | The three libraries, once per machine | 119 s |
 | The core with an empty compiler cache, and Emscripten's system libraries | 222 s |
-| A fresh clone with warm caches | WARM |
+| A fresh clone with warm caches | 20 s, on 4 cores and not niced |
 
 Emscripten's generated JavaScript assumes that the page's thread owns the module, and bundlers must cope with its workers. The module needs only a few system calls,
 so it is linked bare, and `wasm_instance.js` provides them. The worklet instantiates the same module on the same memory, with its own stack.
