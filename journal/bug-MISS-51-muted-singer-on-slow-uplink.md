@@ -11,3 +11,5 @@
 **Cost.** Likewise.
 
 **Tests.** `MixRoomTest.SavesTheSecondAfterAMuteThatTheClientHasNotHeardOf`; `tests/repro/mixer/muted_singer_on_slow_uplink.py`.
+
+**Open again.** Since 6815ff5c the mixer refuses the frames after a mute, which moves the backlog to HTTP as before the fix. `tests/load/measure_backlog_after_late_mute.py` saved 8 and 10 frames a second, against 19 and 20 on 3f11dee7 (measured, on a loaded machine).
