@@ -179,7 +179,7 @@ Status EtcdGuard::apply_record(const KeyValue& entry) {
     return refuse_calls(fmt::format(
         "this node belongs to cluster {:016x}, but etcd to cluster {:016x}. Check etcd_endpoints "
         "and a store's data_dir. After a `cuckoo cluster init` by mistake, run `cuckoo cluster "
-        "recover --force` ({})",
+        "recover --force` once, then restart or empty the nodes that still report this ({})",
         get_cluster_id(), record.cluster_id(), kLossRunbook));
   }
   accept_record(record, entry);

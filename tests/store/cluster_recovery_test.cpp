@@ -86,6 +86,18 @@ TEST(ClusterRecovery, EmptyStoresFormNoClusterWithoutACommand) {
   EXPECT_EQ(cluster.get_map()->stores_size(), 6);
 }
 
+TEST(ClusterRecovery, RecoveryOfStoresWithoutDataSaysHowToCreateACluster) {
+  StoreCluster cluster;
+  start_empty_stores_on_an_empty_etcd(cluster);
+  const Result<MapPointer> map = cluster.recover_cluster();
+  ASSERT_FALSE(map);
+  EXPECT_THAT(map.error().message, HasSubstr("empty etcd again and run `cuckoo cluster init`"));
+  cluster.simulation.etcd.lose_all_data();
+  ASSERT_TRUE(initialize_cluster(cluster));
+  cluster.run_for(10s);
+  EXPECT_TRUE(cluster.stores[3].service->is_ready());
+}
+
 TEST(ClusterRecovery, InitializationIsRefusedIfEtcdOrARunningStoreHasACluster) {
   StoreCluster cluster;
   EXPECT_TRUE(initialize_cluster(cluster).has_error(ErrorCode::kConflict));
@@ -126,6 +138,7 @@ TEST(ClusterRecovery, ForcedRecoveryUndoesAnInitializationByMistake) {
   cluster.run_for(30s);
   EXPECT_TRUE(cluster.verify_takes(take_ids));
   EXPECT_FALSE(cluster.stores[3].service->is_ready());
+  EXPECT_THAT(get_refusal_reason(cluster, 3), HasSubstr("once, then restart"));
 }
 
 TEST(ClusterRecovery, FramesAreSavedAndTakesReadBeforeTheRecovery) {

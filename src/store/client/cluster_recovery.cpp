@@ -46,7 +46,8 @@ Result<MapPointer> choose_map(const Offers& offers, const std::set<std::string>&
   }
   if (!newest) {
     return Error{ErrorCode::kDataLoss,
-                 "no store of --stores has a placement map: check their data_dir and its mount"};
+                 "no store of --stores has a placement map: check their data_dir and its mount. "
+                 "If the cluster is new, empty etcd again and run `cuckoo cluster init`"};
   }
   for (const auto& [node_id, offer] : offers) {
     if (offer.map && is_same_cluster(*offer.map, *newest) && is_newer(*offer.map, *newest))
