@@ -25,36 +25,10 @@ for record in records:
 START = by_kind["start"][0]["t"]
 FINAL = by_kind["final_reads"][0]["t"]
 NEVER = float("inf")
-# A loss of all indexers at once may drop the feed, which is the reference of these checks.
-IS_FEED_LOST = any(
-    f["action"] in ("kill", "terminate")
-    and sum(t.startswith("coordinator") for t in f["targets"]) > 2
-    for f in by_kind["fault"]
-)
-FEED_DEPENDENT_CHECKS = (
-    "C14",
-    "C15",
-    "C16",
-    "B9 A7",
-    "B9 K14",
-    "C1 ack",
-    "P2",
-    "P7",
-    "P9",
-    "K13",
-    "S7 C15",
-    "C9",
-    "lead",
-    "S23",
-    "A5",
-    "C7 play",
-)
 case_counts, violations = collections.Counter(), collections.defaultdict(list)
 
 
 def check(name, is_correct, *details, count=1):
-    if IS_FEED_LOST and name.startswith(FEED_DEPENDENT_CHECKS):
-        return is_correct
     case_counts[name] += count
     if not is_correct:
         violations[name].append(
@@ -1615,7 +1589,7 @@ for room_id, runs in group_by(
                 for i in np.flatnonzero(np.diff(np.flatnonzero(is_progress)) > 36)
             ]
             check("lead B7 L1 gap", True, count=int(is_due.sum()))
-            for start, end in [] if IS_FEED_LOST else gaps:
+            for start, end in gaps:
                 violations["lead B7 L1 gap"].append(
                     f"{room_id} at {start - START:.0f} for {end - start:.1f} s "
                     f"{list_faults(start, end, 5, 'mixer')}"
