@@ -28,3 +28,6 @@ After the undo it is 2.3 and 2.5%. Tests: `ClientLinkTest.RepeatsRepairLossWithJ
 
 **Still open.** That link takes 187 kbit/s, or 130 with the data saver. Later alarms would exceed the limit on a failover's gap.
 `ClientLinkTest.ExpectedFailureMiss25UplinkRateWithJitterAndALongRoundTrip` and `ExpectedFailureMiss25DataSaverWithJitterAndALongRoundTrip` are the expected failures.
+
+That test first judged one seed. Over 64 seeds (simulated), commit 3f11dee7 conceals 3.00% with a standard deviation of 0.41, and 33 seeds exceed the limit of 3%, so it passed by chance.
+It now judges the mean of 8 seeds, whose standard error is 0.15. At commit 5141624c the mean of 64 is 2.55%, and the eight means of 8 are 2.43 to 2.75%.

@@ -85,3 +85,14 @@ until each live room of the backup has had a command or has closed. It stays, be
 `tests/repro/history/restored_idle_room_blocks_erasures.py` shows it.
 
 **Outcome.** A restored etcd is no longer used at all ([cluster-incarnation.md](cluster-incarnation.md)). Every case above ends in an error that names `cuckoo cluster recover`. That page states the one limit.
+
+**Review of that limit.** Both cases were reproduced on real processes, with `etcdctl snapshot restore` and no `cluster recover`:
+
+| Sequence | Result |
+|---|---|
+| Backup; erase a user and close a room; stop every node with SIGINT; restore; start | The room is open, and the feed serves the erased id |
+| Kill the stores; backup; a command 12 s later; kill the rest; restore; start | The command's sequence number is used again, its event is gone, and a cursor from after it is accepted |
+
+The product reports neither, and evidence does exist for this kind of restore. Each revision takes a raft entry, and the restore resets the raft index: `endpoint status` showed revision 55 with
+index 88 before it, and with index 4 after it. A baseline of index minus revision in the cluster's record would catch such a restore of any age, without a store. It was not built: the call is per member and
+not linearizable, so the baseline needs slack, and a false alarm ends every room. A copy of a member's directory has no such evidence. There, the stores could record etcd's revision when they stop, and before an erasure is answered.
