@@ -60,3 +60,11 @@ silent. So the polarity follows a running correlation (time constant 0.5 s), whi
 
 Three cases have identical bytes with two meanings (WRONG-42, 79, 89). No threshold is right for both, so the decoder reports its
 choice, and the user can give an offset.
+
+An independent review of those fixes found three more faults, each with exit status 0:
+
+| File | Fault | Cause and fix |
+|---|---|---|
+| Vorbis cut by `ffmpeg -ss 1 -c copy` | It began 1 s before the cut, and lacked its last second | The new trim ignored a negative first granule position. Those samples are now skipped |
+| Ogg with a bad checksum | 1 s early if it was the first audio page; any page under 150 ms was dropped | libavformat skips such a page, and only long gaps were noticed. Every page is now checked |
+| A loud inverted passage, then a quiet normal one | The second was silent for 1.9 s | The running sums remembered the first. A block that correlates positively is never inverted |

@@ -142,6 +142,28 @@ class AudioFormatsTest(unittest.TestCase):
             self.assertEqual(len(samples), len(NOISE), encoders)
             self.assertEqual(measure_error_ms(samples, NOISE), 0, encoders)
 
+    def test_a_cut_vorbis_file_starts_at_its_cut_and_keeps_its_end(self):
+        self.encode_file("whole.ogg", "-c:a", "libvorbis")
+        for cut_s in (0.5, 1.25):
+            content = self.encode_file("cut.ogg", "-ss", cut_s, "-i", self.directory / "whole.ogg",
+                                       "-c", "copy", samples=None)
+            expected = NOISE[int(cut_s * SAMPLE_RATE):]
+            for link_count in (1, 2):
+                samples, messages = decode_bytes(link_count * content)
+                self.assertEqual(messages, "")
+                self.assertEqual(len(samples), link_count * len(expected))
+                self.assertEqual(measure_error_ms(samples, np.tile(expected, link_count)), 0)
+
+    def test_an_ogg_file_with_any_damaged_page_is_refused(self):
+        for encoder in ("libvorbis", "libopus"):
+            content = self.encode_file("voice.ogg", "-c:a", encoder, "-page_duration", 100_000,
+                                       samples=NOISE[:SAMPLE_RATE // 2])
+            for page in list(re.finditer(b"OggS", content))[1:]:
+                damaged = bytearray(content)
+                damaged[page.start() - 1] ^= 1
+                self.assertIn("corrupt", decode_bytes(damaged)[1], (encoder, page))
+            self.assertIn("corrupt", decode_bytes(content[:-200] + content)[1], encoder)
+
     def test_a_long_pre_skip_is_removed(self):
         pre_skip = 65_535
         content = bytearray(self.encode_file("voice.ogg", "-c:a", "libopus"))
@@ -161,6 +183,13 @@ class AudioFormatsTest(unittest.TestCase):
                              ("quad|c1=c0|c2=-1*c0", 0.5)]:
             content = self.encode_file("voice.wav", "-af", f"pan={layout}", samples=voice)
             np.testing.assert_allclose(decode_bytes(content)[0], gain * voice, atol=1e-4)
+
+    def test_a_quiet_passage_after_an_inverted_one_is_not_cancelled(self):
+        gain = "if(lt(t,1),{},0.1)*val(0)"
+        filters = f"aeval='{gain.format(1)}|{gain.format(-1)}':c=stereo"
+        samples = decode_bytes(self.encode_file("music.wav", "-af", filters))[0]
+        start = SAMPLE_RATE * 21 // 20
+        np.testing.assert_allclose(samples[start:], 0.1 * NOISE[start:], atol=1e-4)
 
     def test_unrelated_channels_are_averaged(self):
         content = self.encode_file("voice.wav", "-af", "pan=stereo|c0=c0|c1=c0,adelay=0|48000S")

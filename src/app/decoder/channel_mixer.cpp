@@ -2,8 +2,14 @@
 
 #include <algorithm>
 #include <cmath>
+#include <utility>
 
 namespace cuckoo::decoder {
+
+double ChannelMixer::Sums::compute_correlation() const {
+  const double norm = std::sqrt(energy * mix_energy);
+  return norm > 0 ? covariance / norm : 0;
+}
 
 std::span<const float> ChannelMixer::mix_channels(std::span<float> planes) {
   const size_t sample_count = planes.size() / channels_.size();
@@ -22,20 +28,23 @@ void ChannelMixer::add_channel(Channel& channel, std::span<const float> samples,
   constexpr double kNormalCorrelation = -0.3;
   constexpr size_t kRampSamples = 64;
 
-  const double decay = std::exp(-static_cast<double>(mix.size()) / sample_rate_ / kTimeConstantS);
-  double energy = decay * channel.energy;
-  double mix_energy = decay * channel.mix_energy;
-  double covariance = decay * channel.covariance;
+  Sums block;
   for (size_t index = 0; index < mix.size(); ++index) {
-    energy += double{samples[index]} * samples[index];
-    mix_energy += double{mix[index]} * mix[index];
-    covariance += double{samples[index]} * mix[index];
+    block.energy += double{samples[index]} * samples[index];
+    block.mix_energy += double{mix[index]} * mix[index];
+    block.covariance += double{samples[index]} * mix[index];
   }
-  const float old_polarity = channel.polarity;
-  const double threshold = old_polarity > 0 ? kInvertedCorrelation : kNormalCorrelation;
-  const float polarity = covariance < threshold * std::sqrt(energy * mix_energy) ? -1 : 1;
-  const bool has_history = channel.energy > 0;
-  channel = {energy, mix_energy, covariance, polarity};
+  const double decay = std::exp(-static_cast<double>(mix.size()) / sample_rate_ / kTimeConstantS);
+  const bool has_history = channel.sums.energy > 0;
+  channel.sums = {decay * channel.sums.energy + block.energy,
+                  decay * channel.sums.mix_energy + block.mix_energy,
+                  decay * channel.sums.covariance + block.covariance};
+  channel.is_inverted = channel.sums.compute_correlation() <
+                        (channel.is_inverted ? kNormalCorrelation : kInvertedCorrelation);
+  // The sums of a loud inverted passage would cancel a quiet normal one for seconds.
+  const bool is_block_normal = block.compute_correlation() > -kNormalCorrelation;
+  const float polarity = channel.is_inverted && !is_block_normal ? -1 : 1;
+  const float old_polarity = std::exchange(channel.polarity, polarity);
 
   const size_t ramp_count =
       has_history && polarity != old_polarity ? std::min(kRampSamples, mix.size()) : 0;

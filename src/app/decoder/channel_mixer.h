@@ -16,11 +16,18 @@ class ChannelMixer {
   std::span<const float> mix_channels(std::span<float> planes);
 
  private:
-  /// Decaying sums of products of a channel and the mix of those before it.
-  struct Channel {
+  /// Of the products of a channel and the mix of those before it.
+  struct Sums {
     double energy = 0;
     double mix_energy = 0;
     double covariance = 0;
+
+    [[nodiscard]] double compute_correlation() const;
+  };
+  struct Channel {
+    /// They decay with time.
+    Sums sums;
+    bool is_inverted = false;
     float polarity = 1;
   };
 

@@ -152,6 +152,19 @@ class FileDecoder {
                             code);
   }
 
+  /// Samples before granule position 0, which a cut without re-encoding leaves, are not part of the
+  /// stream (Vorbis I, section A.2).
+  void trim_vorbis_frame() {
+    if (std::exchange(is_first_frame_, false) && frame_->pts != AV_NOPTS_VALUE && frame_->pts < 0) {
+      *remaining_sample_count_ -= frame_->pts;
+      writer_.skip_leading_samples(
+          std::llround(-track_.convert_to_seconds(frame_->pts) * kSampleRate));
+    }
+    frame_->nb_samples =
+        static_cast<int>(std::min<int64_t>(frame_->nb_samples, *remaining_sample_count_));
+    *remaining_sample_count_ -= frame_->nb_samples;
+  }
+
   /// A null `packet` drains the codec.
   Status decode_packet(const AVPacket* packet) {
     int code = avcodec_send_packet(track_.codec.get(), packet);
@@ -159,11 +172,7 @@ class FileDecoder {
       if (interior_error_code_)
         return make_corruption_error(writer_.get_written_s(), *interior_error_code_);
       Status status = timeline_.align_frame(*frame_);
-      if (remaining_sample_count_) {
-        frame_->nb_samples =
-            static_cast<int>(std::min<int64_t>(frame_->nb_samples, *remaining_sample_count_));
-        *remaining_sample_count_ -= frame_->nb_samples;
-      }
+      if (remaining_sample_count_) trim_vorbis_frame();
       if (status) status = writer_.write_frame(*frame_);
       if (!status) return status;
     }
@@ -229,6 +238,7 @@ class FileDecoder {
   std::optional<int64_t> demuxer_error_offset_;
   /// Set if the end is trimmed here instead of by libavcodec.
   std::optional<int64_t> remaining_sample_count_;
+  bool is_first_frame_ = true;
   bool has_placeholder_size_ = false;
   MonoWriter& writer_;
   /// What earlier links of a chained file have written.

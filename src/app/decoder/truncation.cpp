@@ -27,27 +27,31 @@ Status check_stated_size(std::string_view bytes, uint64_t stated_size) {
       fmt::format("it is truncated: it has {} of {} bytes", bytes.size(), stated_size));
 }
 
-/// Other bytes, such as a tag, may follow only a page that ends a stream.
-Status check_last_ogg_page(std::string_view bytes) {
-  constexpr size_t kMaxPageBytes = 65'307;
-  // The last tag can start an incomplete page, or lie within a page's data.
-  const size_t tag_offset = bytes.rfind(kOggTag);
-  size_t offset = tag_offset - std::min(tag_offset, kMaxPageBytes);
-  const std::string_view window = bytes.substr(offset, 2 * kMaxPageBytes);
+/// libavformat silently skips a page with a bad checksum, which shifts the audio after it. Other
+/// bytes, such as a tag, may follow only the last page, and only if that ends a stream.
+Status check_ogg_pages(std::string_view bytes) {
+  constexpr size_t kBlockBytes = 1 << 16;
   ogg_sync_state state{};
   ogg_sync_init(&state);
-  std::ranges::copy(window, ogg_sync_buffer(&state, std::ssize(window)));
-  ogg_sync_wrote(&state, std::ssize(window));
-  size_t page_end_offset = offset;
+  size_t offset = 0;
+  size_t page_end_offset = 0;
   bool is_end_of_stream = false;
-  ogg_page page{};
-  while (const long length = ogg_sync_pageseek(&state, &page)) {
-    offset += std::abs(length);
-    if (length < 0) continue;
-    page_end_offset = offset;
-    is_end_of_stream = ogg_page_eos(&page) != 0;
+  bool has_page_after_damage = false;
+  for (size_t start = 0; start < bytes.size(); start += kBlockBytes) {
+    const std::string_view block = bytes.substr(start, kBlockBytes);
+    std::ranges::copy(block, ogg_sync_buffer(&state, std::ssize(block)));
+    ogg_sync_wrote(&state, std::ssize(block));
+    ogg_page page{};
+    while (const long length = ogg_sync_pageseek(&state, &page)) {
+      has_page_after_damage |= length > 0 && offset != page_end_offset;
+      offset += std::abs(length);
+      if (length < 0 || has_page_after_damage) continue;
+      page_end_offset = offset;
+      is_end_of_stream = ogg_page_eos(&page) != 0;
+    }
   }
   ogg_sync_clear(&state);
+  if (has_page_after_damage) return make_structure_error(page_end_offset);
   if (bytes.substr(offset).starts_with(kOggTag))
     return make_file_error("it is truncated within its last page");
   return is_end_of_stream || page_end_offset == bytes.size()
@@ -118,7 +122,7 @@ Status check_truncation(std::string_view bytes) {
   if (bytes.starts_with("caff")) return check_caf_chunks(bytes);
   if (bytes.starts_with("\x30\x26\xB2\x75\x8E\x66\xCF\x11")) return check_asf_packets(bytes);
   if (bytes.substr(0, 8).ends_with("ftyp")) return check_mp4_fragments(bytes);
-  return bytes.starts_with(kOggTag) ? check_last_ogg_page(bytes) : Status();
+  return bytes.starts_with(kOggTag) ? check_ogg_pages(bytes) : Status();
 }
 
 }  // namespace cuckoo::decoder
