@@ -9,7 +9,7 @@ Other journal entries still name those scripts; they are in commit 3f11dee7.
 | Port every script | Rejected. Most fixes came with a simulator or unit test, which is deterministic and fast |
 | Port what only real processes show, what had no other test, and the worst scenarios of the redesigned parts | Chosen: filesystems, name servers, a real etcd, terminals, process exit, the runbooks, outdated stores and partitioned primaries |
 
-Of 390 scripts and workloads, 67 are ported to `tests/regression`, 278 are covered by another test in CI, 37 test a withdrawn promise, and 8 are measurements, now in `tests/load`.
+Of 390 scripts and workloads, 67 are ported to `tests/regression`, 278 are covered by another test in CI, 36 test a withdrawn promise, 1 is not covered, and 8 are measurements, now in `tests/load`.
 The other 29 files were helpers, the runner, its list and the history recorder and checker, which are in `tests/load` too.
 
 ## Reliability
@@ -48,6 +48,8 @@ LOSS-17 changed deliberately too; its rows say how. The script of HANG-8 no long
 
 "Covered by" names a test that fails if the bug returns, according to the bug's journal entry or, where that names none or the test was replaced, to a reading of the test.
 It can be a unit test of the faulty rule, and need not repeat the script's scenario. A program checked that each named test exists.
+An independent reviewer repeated that check, and compared the scenario and the test of all 70 LOSS rows and of 40 random others. Two tests had since been replaced,
+and one lacked its script's partition of all three mixers, whose port found SEC-22.
 
 | Script | Bug | Now |
 |---|---|---|
@@ -172,7 +174,7 @@ It can be a unit test of the faulty rule, and need not repeat the script's scena
 | `client/checkpoints_fill_spool_on_slow_disk.py` | LOSS-36 | Covered by `SpoolTest.CheckpointsOnASlowDiskLeaveTheSpaceToTheFrames` |
 | `client/checkpoints_fill_spool_under_noise_gate.py` | LOSS-36 | Covered by `SpoolTest.TheCheckpointsOfATakeWithManyGapsLeaveTheSpaceToItsFrames` |
 | `operator/damaged_directory_deleted_with_last_copy.py` | LOSS-37 | Covered by `Removal.QuarantinedFilesAreKeptOnlyIfAChunkWasLostAfterTheQuarantine` |
-| `history/lease_survives_new_placement.py` | LOSS-38 | Covered by `SaveQuorumTest.TheSideWithTwoStoresSavesOrEndsTheCapture`, `SaveFenceTest.StoreThatMissesTheFenceGetsNoMutedFrame` (with one or two mixers cut off, not three; the lease that counted mixers is gone) |
+| `history/lease_survives_new_placement.py` | LOSS-38 | Covered by `SaveFenceTest.ThreeCutOffMixersSaveNothingAfterAMuteInTheRecoveredRoom`, `SaveFenceTest.BothDevicesKeepTheirAcknowledgedFramesAfterASecondJoin`. Without a member's clock, the muted frames are saved again ([SEC-22](bug-SEC-22-mute-after-clock-skip.md)) |
 | `history/lease_beside_previous_successor.py` | LOSS-39 | Withdrawn: needs a program of f00763d or 0.1.0 |
 | `history/lease_renewed_by_other_rooms_heartbeats.py` | LOSS-40 | Withdrawn: needs a program of f00763d or 0.1.0 |
 | `client/upload_blocked_by_one_machine_clock.py` | LOSS-41 | Covered by `UploadPermissionTest.ClocksThatWereAheadDoNotBlockUploadsAfterTheirCorrection` |
@@ -246,7 +248,7 @@ It can be a unit test of the faulty rule, and need not repeat the script's scena
 | `operator/etcd_lost_runbook_fails.py` | MISS-65 | Ported to `test_etcd_runbooks.py::test_runbook_starts_every_member_of_a_new_etcd` |
 | `history/open_take_during_etcd_stall.py` | MISS-67 | Covered by `TakeApiTest.OpenTakeIsShownAfterAStallOfEtcd` |
 | `history/drain_leaves_no_standby.py` | MISS-68 | Covered by `Admission.DrainOfTheOnlyOtherRackMovesTheStandbysToThePrimarysRack` |
-| `history/cut_after_two_moves.py` | MISS-69 | Covered by `RelayTest.LastingAlarmNeitherMovesTheRoomNorRaisesAnotherMembersUplink`, `RelayTest.RelayedMemberFollowsAFailover` (neither moves the room twice first; the singer is now relayed, and the delay of a move is deleted) |
+| `history/cut_after_two_moves.py` | MISS-69 | Covered by `RelayTest.LastingAlarmNeitherMovesTheRoomNorRaisesAnotherMembersUplink` (saving no longer waits for a move) |
 | `history/last_mixer_stops_saving_without_etcd.py` | MISS-70 | Covered by `SaveFenceTest.PrimarySavesWithoutEtcdAfterBothStandbysCrashAndTwoStoresRestart` |
 | `history/full_queue_taken_for_longer_route.py` | MISS-73 | Covered by `ClientLinkTest.AFullQueueThatWasTakenForALongerRouteLowersTheBitrate` |
 | `history/fence_stays_beside_previous_mixers.py` | MISS-74 | Withdrawn: needs a program of f00763d or 0.1.0 |
@@ -286,7 +288,7 @@ It can be a unit test of the faulty rule, and need not repeat the script's scena
 | `known/restart_in_rebuild_keeps_damaged_directory.py` | SEC-12 | Covered by `Removal.RestartKeepsQuarantinedFilesOnlyBeforeTheComparisonWithVerifiedPeers` |
 | `operator/old_lost_chunk_keeps_damaged_directory.py` | SEC-12 | Ported to `test_store_faults.py::test_quarantined_files_are_deleted_although_an_earlier_take_lost_chunks` |
 | `operator/restart_beside_unverified_peer_keeps_damaged_directory.py` | SEC-12 | Ported to `test_store_faults.py::test_erasure_is_complete_only_without_quarantined_audio` (the same changed outcome) |
-| `operator/upgrade_keeps_plain_user_ids.py` | SEC-13 | Withdrawn: needs a program of f00763d or 0.1.0 |
+| `operator/upgrade_keeps_plain_user_ids.py` | SEC-13 | Not covered: the changelog still has these steps for etcd data of 0.1.0, but CI has no such data |
 | `operator/lost_index_files_not_quarantined.py` | SEC-16 | Covered by `ThreadedDisk.IndexWithoutItsCurrentFileIsQuarantined` |
 | `operator/rollback_undoes_removal.py` | SEC-17 | Withdrawn: needs a program of f00763d or 0.1.0 |
 | `operator/rollback_undoes_removal_of_erased_user.py` | SEC-17 | Withdrawn: needs a program of f00763d or 0.1.0 |
@@ -402,9 +404,9 @@ It can be a unit test of the faulty rule, and need not repeat the script's scena
 | `mixer/abandoned_take_has_no_holes.py` | WRONG-78 | Covered by `TakeApiTest.AnAbandonedTakeListsHolesUpToTheFurthestFrameOfAnyStem` |
 | `api/itunes_cover_backing_late.py` | WRONG-79 | Covered by `AudioTimelineTest.TheDelayInAnItunesTagIsRemovedBesideOtherStreams` |
 | `known/rebuilt_store_ignores_replacement.py` | WRONG-81 | Ported to `test_outdated_stores.py::test_frozen_store_that_was_replaced_hides_no_write_when_it_resumes` |
-| `history/erased_user_returns_after_restore.py` | WRONG-82 | Withdrawn: a new, lost or restored etcd is handled without a command |
+| `history/erased_user_returns_after_restore.py` | WRONG-82 | Withdrawn: a new, lost or restored etcd is handled without a command; the new promise is tested by `RestoredEtcdTest.NodesThatAllRestartedWaitForTheStoresAndThenForTheRecovery` |
 | `history/restore_closes_singing_room.py` | WRONG-82 | Withdrawn: a new, lost or restored etcd is handled without a command; the new promise is tested by `RestoredEtcdTest.SongGoesOnThroughAFailoverUntilTheRecoveryAndLosesNoFrame` |
-| `history/restored_idle_room_blocks_erasures.py` | WRONG-82 | Withdrawn: a new, lost or restored etcd is handled without a command |
+| `history/restored_idle_room_blocks_erasures.py` | WRONG-82 | Withdrawn: a new, lost or restored etcd is handled without a command; the new promise is tested by `RestoredEtcdTest.NodesThatAllRestartedWaitForTheStoresAndThenForTheRecovery` |
 | `history/unnoticed_restore_repeats_take_id.py` | WRONG-82 | Withdrawn: a new, lost or restored etcd is handled without a command; the new promise is tested by `RestoredEtcdTest.BackupThatTheStoresCannotTellFromEtcdRepeatsNoTakeId` |
 | `operator/restored_etcd_reopens_room.py` | WRONG-82 | Withdrawn: a new, lost or restored etcd is handled without a command; the new promise is tested by `EtcdGuardTest.NodeThatNoticesABackupStopsTheOthersUntilTheRecovery` |
 | `client/catch_up_reported_as_wrong_rate.py` | WRONG-83 | Covered by `SampleRateMonitorTest.IgnoresAGradualCatchUpAfterAStall` |

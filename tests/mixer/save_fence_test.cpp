@@ -110,6 +110,17 @@ TEST_F(SaveFenceTest, TwoCutOffMixersSaveNothingAfterARemoval) {
   expect_capture_end(cluster.apply_command(kRoom, make_user_command(pb::COMMAND_REMOVE)));
 }
 
+TEST_F(SaveFenceTest, ThreeCutOffMixersSaveNothingAfterAMuteInTheRecoveredRoom) {
+  add_partition(mixer_hosts);
+  add_cut({"mixer-3"}, {"mixer-0", "mixer-1", "mixer-2", "ana"});
+  cluster.mixers.emplace_back(cluster, "mixer-3");
+  cluster.run_for(8s);
+  ASSERT_TRUE(
+      stores.wait_for(call_mixer<pb::RoomState>("mixer-3", cluster.make_recovery_request(kRoom))));
+  cluster.run_for(8s);
+  expect_capture_end(cluster.apply_command(kRoom, make_mute()));
+}
+
 TEST_F(SaveFenceTest, StoreThatMissesTheFenceGetsNoMutedFrame) {
   const std::string primary_id = get_mixer_id(0);
   add_cut({"store-0"}, {get_mixer_id(1), get_mixer_id(2), "store-1", "store-2"});

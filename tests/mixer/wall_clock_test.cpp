@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 
 #include "protocol/capture_permit.h"
+#include "tests/known_issue.h"
 #include "tests/mixer/mixer_fixture.h"
 
 namespace cuckoo::test {
@@ -52,6 +53,20 @@ TEST_P(WallClockTest, InterruptedTakePermitsEveryFrameOfARunThatIsThenReplaced) 
   const Stamp last_stamp = *singer->recorded_stamps.rbegin();
   EXPECT_GT(last_stamp.frame_index, 30s / kFrameDuration);
   EXPECT_TRUE(permit.allows_tick(*permit.find_capture_tick(last_stamp)));
+}
+
+TEST_P(WallClockTest, MuteInAnInterruptedTakeRefusesLaterFrames) {
+  ASSERT_TRUE(recover_room(pb::CLOCK_FALLBACK_INTERRUPT_SONG));
+  pb::Command mute = make_command(pb::COMMAND_SET_MUTED);
+  mute.set_user_id("first");
+  mute.set_flag(true);
+  ASSERT_TRUE(cluster.apply_command(kRoom, mute));
+  const pb::TakeDescription take = cluster.read_record(kRoom).open_takes(0);
+  const protocol::CapturePermit permit(take, take.participants(0),
+                                       singer->session->get_member().instance_id());
+  const int64_t later_tick =
+      *permit.find_capture_tick(*singer->recorded_stamps.rbegin()) + 2min / kFrameDuration;
+  EXPECT_KNOWN_ISSUE("SEC-22", EXPECT_FALSE(permit.allows_tick(later_tick)));
 }
 
 TEST_P(WallClockTest, TakeOfASongThatHasEndedIsNotInterrupted) {
