@@ -235,7 +235,7 @@ and one lacked its script's partition of all three mixers, whose port found SEC-
 | `history/slow_etcd_cut_in_large_cluster.py` | MISS-48 | Covered by `SlowControlPlaneLimitTest.PrimaryCutFromEtcdInALargeCluster` (a known issue) |
 | `operator/corrupt_index_ends_drain.py` | MISS-49 | Covered by `Placement.QuarantineDoesNotEndADrain` |
 | `history/standby_stays_in_primary_rack.py` | MISS-50 | Covered by `Admission.StandbysLeaveTheRackOfANewPrimary` |
-| `mixer/muted_singer_on_slow_uplink.py` | MISS-51 | Tool: `measure_backlog_after_late_mute.py` (the bug is back since 6815ff5c) |
+| `mixer/muted_singer_on_slow_uplink.py` | MISS-51 | Tool: `measure_backlog_after_late_mute.py` |
 | `history/cursor_conflict_while_indexer_paused.py` | MISS-52 | Ported to `test_event_feed.py::test_cursor_returns_every_event_after` |
 | `api/streamed_files_refused.py` | MISS-53 | Covered by `AudioFileTest.ReadsFilesThatSoxWroteToAPipe`, `AudioFormatTest.IsWholeAndAlignedLikeWav` (format StreamedRf64) |
 | `client/expired_missed_take_stays_in_spool.py` | MISS-58 | Covered by `SpoolTest.GivesUpAMissedTakeAfterTheUploadPeriodOfItsRun` |

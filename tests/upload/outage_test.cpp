@@ -57,6 +57,7 @@ class Phone final : public client::ClientObserver, private PathSender {
   std::optional<Status> end_status;
   size_t saved_frame_count = 0;
   bool drops_downlink = false;
+  bool drops_uplink = false;
 
  private:
   void on_frame_captured(const client::CaptureReport& report) override {
@@ -66,7 +67,7 @@ class Phone final : public client::ClientObserver, private PathSender {
   void on_frame_saved(Stamp /*stamp*/) override { ++saved_frame_count; }
   void on_ended(const Status& status) override { end_status = status; }
   void send_on_path(const Path& path, ByteSpan datagram) override {
-    if (!path.tunnel) socket_.send_datagram(path.address, datagram);
+    if (!path.tunnel && !drops_uplink) socket_.send_datagram(path.address, datagram);
   }
 
   simulator::Network& network_;
@@ -522,6 +523,39 @@ TEST_F(OutageTest, MuteThatArrivesLateSavesNothingPastTheSkewAndIsNoLoss) {
       mute.tick() + protocol::kCaptureSkewTicks - take.description().segments(0).start_tick();
   EXPECT_GT(ana.captured_payloads.rbegin()->first.frame_index, end_index + 10);
   EXPECT_EQ(read_stem("ana").rbegin()->first.frame_index, end_index - 1);
+}
+
+// Uploads get only a part of a slow uplink. Here they get none, so only a mixer can save a frame.
+TEST_F(OutageTest, MuteThatArrivesLateLeavesTheBacklogToTheMixers) {
+  for (const bool stops_before_event : {false, true}) {
+    SCOPED_TRACE(stops_before_event);
+    apply_command(pb::COMMAND_SET_MUTED, "ana", false);
+    sing_for(3s);
+    ana.go_offline(load::Role::kCoordinator);
+    ana.drops_uplink = true;
+    world.run_for(500ms);
+    ana.drops_downlink = true;
+    apply_command(pb::COMMAND_SET_MUTED, "ana", true);
+    world.run_for(600ms);
+    if (stops_before_event) apply_command(pb::COMMAND_STOP);
+    ana.drops_downlink = false;
+    world.run_for(600ms);
+    if (!stops_before_event) {
+      apply_command(pb::COMMAND_SET_MUTED, "ana", false);
+      world.run_for(1s);
+      apply_command(pb::COMMAND_STOP);
+      world.run_for(500ms);
+    }
+    ana.drops_uplink = false;
+    world.run_for(3s);
+    const size_t mixer_saved_count = ana.saved_frame_count;
+    ana.go_online();
+    EXPECT_TRUE(read_finished_take().is_complete());
+    EXPECT_GT(ana.captured_payloads.size(), ana.saved_frame_count + 10);
+    EXPECT_EQ(ana.saved_frame_count, mixer_saved_count);
+    EXPECT_EQ(read_stem("ana").size(), std::exchange(ana.saved_frame_count, 0));
+    ana.captured_payloads.clear();
+  }
 }
 
 TEST_F(OutageTest, AppThatIsKilledWhileOfflineLosesNothing) {

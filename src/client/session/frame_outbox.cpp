@@ -67,7 +67,7 @@ bool FrameOutbox::append_missing_frames(Time now, Time sent_before,
   for (uint32_t serial = std::max(progress.accepted_end, first_serial); serial < end; ++serial) {
     StoredFrame& frame = unsaved_[serial - first_serial];
     const bool is_accepted = (progress.accepted_mask >> (serial - progress.accepted_end) & 1) != 0;
-    if (is_accepted || frame.is_saved || frame.last_sent >= sent_before) continue;
+    if (is_accepted || frame.is_saved || frame.is_muted || frame.last_sent >= sent_before) continue;
     if (!append_frame(frame, packet, byte_budget)) break;
     has_repeated |= std::exchange(frame.last_sent, now) > now - kMaxLossAge;
   }
@@ -86,7 +86,30 @@ void FrameOutbox::confirm_saved(const protocol::SaveProgress& progress) {
   if (progress.refused_serial) refused_serial_ = progress.refused_serial;
   mark_saved(0, progress.saved_end);
   mark_saved(progress.saved_run_end - progress.saved_run_length, progress.saved_run_end);
+  drop_saved_frames();
+}
+
+void FrameOutbox::drop_saved_frames() {
   while (!unsaved_.empty() && unsaved_.front().is_saved) unsaved_.pop_front();
+}
+
+bool FrameOutbox::has_refused_frame() const {
+  if (!refused_serial_) return false;
+  const uint32_t index = *refused_serial_ - get_first_unsaved_serial();
+  return index < unsaved_.size() && !unsaved_[index].is_muted;
+}
+
+void FrameOutbox::mark_muted_frames(Tick first_tick) {
+  for (StoredFrame& frame : unsaved_)
+    frame.is_muted |= frame.tick >= first_tick && !protocol::is_declaration(frame.stamp);
+}
+
+std::optional<Stamp> FrameOutbox::pop_muted_frame() {
+  if (unsaved_.empty() || !unsaved_.front().is_muted) return std::nullopt;
+  const Stamp stamp = unsaved_.front().stamp;
+  unsaved_.pop_front();
+  drop_saved_frames();
+  return stamp;
 }
 
 void FrameOutbox::drop_unwritable(const pb::RoomState& state) {

@@ -32,10 +32,12 @@ class FrameOutbox {
                              protocol::UplinkPacket& packet, size_t& byte_budget);
 
   void confirm_saved(const protocol::SaveProgress& progress);
-  /// True while it holds a frame that a mixer has refused.
-  [[nodiscard]] bool has_refused_frame() const {
-    return refused_serial_ && *refused_serial_ - get_first_unsaved_serial() < unsaved_.size();
-  }
+  /// True while it holds a frame that a mixer has refused and that is not marked as muted.
+  [[nodiscard]] bool has_refused_frame() const;
+  /// Stops resending the frames that it holds from `first_tick` on.
+  void mark_muted_frames(Tick first_tick);
+  /// Drops the oldest frame and returns its stamp, if it is marked as muted.
+  std::optional<Stamp> pop_muted_frame();
   /// Drops the oldest frames as long as `state` does not list their take as writable.
   void drop_unwritable(const pb::RoomState& state);
   /// Drops the oldest frames as long as they belong to the take with `take_number`.
@@ -64,12 +66,14 @@ class FrameOutbox {
     /// Reported as saved, but kept until all earlier frames are.
     bool is_saved = false;
     bool is_reduced = false;
+    bool is_muted = false;
     std::vector<uint8_t> payload;
   };
 
   static bool append_frame(const StoredFrame& frame, protocol::UplinkPacket& packet,
                            size_t& byte_budget);
   void mark_saved(uint32_t begin_serial, uint32_t end_serial);
+  void drop_saved_frames();
 
   std::function<void(Stamp)> save_handler_;
   uint32_t max_settled_sequence_ = UINT32_MAX;

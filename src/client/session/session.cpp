@@ -347,7 +347,7 @@ class RoomSession final : public Session, public std::enable_shared_from_this<Ro
     if (last_captured_tick_ < first_refused_tick) return;
     if (last_captured_tick_ < mute_tick + kMaxMuteDelayTicks)
       recorder_.mark_muted_frames(last_captured_tick_ + 1 - first_refused_tick);
-    recorder_.release_takes();
+    recorder_.upload_frames_from(first_refused_tick);
   }
 
   void apply_event(const pb::RoomEvent& event) {

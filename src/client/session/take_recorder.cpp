@@ -1,5 +1,7 @@
 #include "client/session/take_recorder.h"
 
+#include <map>
+
 #include "protocol/capture.h"
 
 namespace cuckoo::session {
@@ -103,6 +105,7 @@ void TakeRecorder::advance_takes(const pb::RoomState& state, Stamp min_capture_s
   std::erase_if(takes_, [](const auto& take) { return take->is_finished(); });
   // Only a coordinator's refusal is final, because an earlier primary can have saved the frame.
   if (outbox_.has_refused_frame()) release_takes();
+  release_muted_frames();
   for (const auto& take : takes_) {
     const uint32_t take_number = take->get_id().number;
     if (has_capture_ended(state, take_number, min_capture_stamp)) declare_take(*take);
@@ -119,6 +122,16 @@ void TakeRecorder::close_takes() {
 void TakeRecorder::release_takes() {
   for (const auto& take : takes_) spool_.release_take(*take);
   outbox_.drop_unwritable({});
+}
+
+// Uploads get only a part of a limited uplink, so the rest of a backlog stays in the outbox.
+void TakeRecorder::release_muted_frames() {
+  std::map<uint32_t, Stamp> end_stamps;
+  while (const std::optional<Stamp> stamp = outbox_.pop_muted_frame())
+    end_stamps[stamp->take_number] = {stamp->segment, stamp->frame_index + 1};
+  for (const auto& [take_number, end_stamp] : end_stamps) {
+    if (spool::SpooledTake* take = find_take(take_number)) spool_.release_frames(*take, end_stamp);
+  }
 }
 
 void TakeRecorder::mark_muted_frames(size_t frame_count) {
@@ -141,7 +154,8 @@ void TakeRecorder::declare_take(spool::SpooledTake& take) {
   take.close_take();
   const std::string declaration = take.get_checkpoint().declaration().SerializeAsString();
   // An upload can refuse frames, which changes the declaration.
-  if (take.has_released_frames() || declaration.size() > kMaxPayloadBytes) {
+  if (take.has_released_frames()) return spool_.release_frames(take, {});
+  if (declaration.size() > kMaxPayloadBytes) {
     // The outbox does not learn of an upload's acknowledgement, and would send the frames again.
     outbox_.drop_take(take.get_id().number);
     return spool_.release_take(take);

@@ -40,6 +40,9 @@ class TakeRecorder {
   void close_takes();
   /// Moves everything from the outbox to the upload.
   void release_takes();
+  /// Moves the frames captured so far from `first_tick` on to the upload, once the mixers have
+  /// saved the earlier ones.
+  void upload_frames_from(Tick first_tick) { outbox_.mark_muted_frames(first_tick); }
   /// As SpooledTake::mark_muted_frames(), over all takes.
   void mark_muted_frames(size_t frame_count);
   /// Closes and releases every take. Unless the run has seen every event up to the end of its seat,
@@ -55,6 +58,7 @@ class TakeRecorder {
  private:
   [[nodiscard]] spool::SpooledTake* find_take(uint32_t take_number) const;
   void open_take(const pb::RoomState& state, uint32_t take_number);
+  void release_muted_frames();
   void declare_take(spool::SpooledTake& take);
   void hold_seal(const pb::RoomState& state);
 

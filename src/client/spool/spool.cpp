@@ -93,6 +93,11 @@ class UploadingSpool final : public Spool, public std::enable_shared_from_this<U
     upload_takes();
   }
 
+  void release_frames(SpooledTake& take, Stamp end_stamp) override {
+    take.release_frames(end_stamp);
+    upload_takes();
+  }
+
   void pace_uploads(std::optional<double> bytes_per_second) override {
     upload_rate_limit_ = bytes_per_second;
     pacing_end_ = scheduler_.now() + kPacingPeriod;

@@ -62,6 +62,8 @@ class Spool {
                                                             const std::string& upload_token) = 0;
   /// Calls SpooledTake::release_for_upload(), and starts uploading.
   virtual void release_take(SpooledTake& take) = 0;
+  /// The same with SpooledTake::release_frames().
+  virtual void release_frames(SpooledTake& take, Stamp end_stamp) = 0;
   /// For the next second, uploads share the uplink with live audio: they start with small requests,
   /// and keep to `bytes_per_second` if it is given.
   virtual void pace_uploads(std::optional<double> bytes_per_second) = 0;

@@ -213,8 +213,8 @@ size_t SpooledTake::mark_muted_frames(size_t frame_count) {
   return frame_count;
 }
 
-void SpooledTake::release_for_upload() {
-  released_end_ = end_stamp_;
+void SpooledTake::release_frames(Stamp end_stamp) {
+  released_end_ = std::max(released_end_, end_stamp);
   is_released_ = is_closed_;
 }
 

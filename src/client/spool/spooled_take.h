@@ -60,7 +60,9 @@ class SpooledTake {
   /// Returns how many of them the take holds.
   size_t mark_muted_frames(size_t frame_count);
   /// The mixers will not save the frames added so far, nor the declaration if the take is closed.
-  void release_for_upload();
+  void release_for_upload() { release_frames(end_stamp_); }
+  /// The same for the frames before `end_stamp` only. The declaration waits for the later ones.
+  void release_frames(Stamp end_stamp);
 
   [[nodiscard]] TakeId get_id() const { return {checkpoint_.room_id(), checkpoint_.take_number()}; }
   [[nodiscard]] const pb::SpoolCheckpoint& get_checkpoint() const { return checkpoint_; }
@@ -79,7 +81,7 @@ class SpooledTake {
   [[nodiscard]] size_t get_unsaved_count() const { return unsaved_count_; }
 
   [[nodiscard]] bool needs_upload() const {
-    return has_released_frames() || (is_released_ && !is_finished());
+    return has_released_frames() || (is_released_ && frames_.empty() && !is_finished());
   }
   /// Requires needs_upload(). Has the oldest released frames, or after those the declaration, or
   /// after that the missing ranges.
