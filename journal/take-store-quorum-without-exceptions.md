@@ -68,3 +68,9 @@ verified after 1.75 to 1.79 s (before: 98 s). After a power loss of all three th
 
 Simulated, on seeds that had never run: 161 of `LoseNoSavedFrame`, 625 of `LoseNoSavedFrameInLongOutages`, 120 whole-system seeds and 12 with
 `--store-outages`. None failed. The generator no longer loses a store for good just after another has restarted: an operator repairs or replaces it after 40 s.
+
+## A wipe between the two acknowledgements of an append
+
+Once writers read the capture fences first, `StoreWipedBetweenTheTwoAcknowledgementsFetchesTheChunkAgain` wiped the store before any append, and it was rewritten to test that read. It is back, with its 3 s delay and its 1 s limit. It holds one answer so that exactly one disk has the chunk at the wipe, asserts that, and runs 8 seeds.
+
+No frame was reported as saved with one copy; with the comparison of process numbers removed, the test shows that loss. But it missed the 1 s limit: after it discarded the first acknowledgement, the writer waited for the third call's timeout of 5 s. It now retries at once, one time per chunk. The read of the fences still waits for its third call.

@@ -177,6 +177,39 @@ TEST(Fault, NewReplicaDoesNotAcknowledgePastAFenceItHasNotSeen) {
   EXPECT_FALSE(cluster.wait_until_saved());
 }
 
+TEST(Fault, StoreWipedBetweenTheTwoAcknowledgementsFetchesTheChunkAgain) {
+  for (uint64_t seed = 1; seed <= 8; ++seed) {
+    SCOPED_TRACE(seed);
+    StoreCluster cluster(3, seed);
+    simulator::Network& network = cluster.simulation.network;
+    const TakeId take_id = cluster.draw_take_id();
+    network.add_partition({"mixer-0"}, {"store-2"});
+    // The append follows store 1's answer to the read of the capture fences. That answer is held
+    // until the opposite direction is blocked, so only store 0 receives the append.
+    const auto answer_delay = network.add_partition({"store-1"}, {"mixer-0"}, true);
+    cluster.append_range(take_id, 0, 20);
+    cluster.run_for(300ms);
+    const auto append_delay = network.add_partition({"mixer-0"}, {"store-1"}, true);
+    network.heal_partition(answer_delay);
+    cluster.run_for(300ms);
+    const std::map<FrameId, size_t> copy_counts = cluster.count_copies();
+    ASSERT_EQ(copy_counts.size(), cluster.appended_frames.size());
+    for (const auto& [frame, copy_count] : copy_counts) ASSERT_EQ(copy_count, 1);
+    cluster.stores[0].disk.wipe_contents();
+    cluster.start_store(0);
+    cluster.run_for(3s);
+    ASSERT_TRUE(cluster.count_copies().empty());
+    ASSERT_TRUE(cluster.saved_frames.empty());
+    network.heal_partition(append_delay);
+    ASSERT_TRUE(cluster.wait_until_saved(1s));
+    EXPECT_GE(cluster.get_copy_count_range().first, 2);
+    ASSERT_TRUE(cluster.wait_until_settled());
+    cluster.kill_store(1);
+    cluster.wait_for(cluster.start_seal(make_description(take_id, 20), 1));
+    EXPECT_TRUE(cluster.verify_take(take_id));
+  }
+}
+
 TEST(Fault, StoreWipedBetweenTheTwoAnswersToAWriterStillGetsTheChunk) {
   StoreCluster cluster;
   simulator::Network& network = cluster.simulation.network;

@@ -245,6 +245,16 @@ bool ChunkReplicator::apply_outcome(const ChunkPointer& chunk, pb::AppendOutcome
   } else if (chunk->call_count == 0) {
     ++failed_attempt_count_;
     prepare_backlog(*chunk).push_front(chunk);
+  } else if (chunk->synced_count == kWriteQuorum && !chunk->is_refused && chunk->may_retry_early) {
+    // One acknowledgement is from a replaced process, and the pending call may have to time out.
+    // The retry is a new object, so that the answer to that call does not count for it.
+    const auto retry = std::make_shared<PendingChunk>(*chunk);
+    chunk->byte_count = 0;
+    release_chunk(*chunk);
+    retry->call_count = 0;
+    retry->may_retry_early = false;
+    ++failed_attempt_count_;
+    prepare_backlog(*retry).push_front(retry);
   }
   return false;
 }

@@ -82,6 +82,8 @@ class ChunkReplicator {
     uint8_t call_count = 0;
     uint8_t synced_count = 0;
     bool is_refused = false;
+    /// Only once, or a replaced process that keeps answering would end every attempt.
+    bool may_retry_early = true;
     /// The first synced_count are set.
     std::array<AcknowledgementPointer, kReplicaCount> acknowledgements;
   };
