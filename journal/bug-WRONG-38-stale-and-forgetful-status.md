@@ -22,3 +22,5 @@ Nothing else has them. An independent review noted that the stores or mixers, wh
 `StatusTest.KnownIssueTakeoverCountIsLostWithEtcdAndAllCoordinators` is the expected failure.
 
 **Outcome.** The count and the roster now belong to one incarnation, which the status names ([cluster-incarnation.md](cluster-incarnation.md)). The code that wrote them back is deleted.
+
+**A dead store shown as up.** Each indexer showed the result of its last periodic ping. For up to 2 s after a store died, `cuckoo node check-restart` therefore allowed the restart of a peer, also after another indexer had reported the death. A status request now pings the stores itself, and waits up to 1 s for one that has just become silent. A query parameter for this was rejected, because earlier coordinators refuse it during an upgrade. Test: `OutageTest.StatusNeverShowsAStoreAsUpThatDiedBeforeTheRequest`.

@@ -77,8 +77,8 @@ TEST_F(RealProcessUpTest, NamesTheStoresThatARestartOrAGroupWouldWaitFor) {
   EXPECT_THAT(check_restart("store-9").output, HasSubstr("no node has the id store-9"));
   const std::map<std::string, pid_t> pids = list_pids();
   kill(pids.at("store-2"), SIGKILL);
-  EXPECT_TRUE(wait_until(
-      [&] { return check_restart("store-0").output.find("store-2 is ") != std::string::npos; }));
+  ASSERT_TRUE(wait_until([&] { return kill(pids.at("store-2"), 0) != 0; }));
+  EXPECT_THAT(check_restart("store-0").output, HasSubstr("store-2 is "));
   EXPECT_EQ(check_restart("store-0").exit_status, 1);
   EXPECT_EQ(check_restart("store-2").exit_status, 0);
   kill(pids.at("store-1"), SIGKILL);

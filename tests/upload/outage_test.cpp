@@ -169,6 +169,18 @@ TEST_F(OutageTest, TakeWithoutAnOutageIsCompleteInItsFirstRevision) {
   }
 }
 
+TEST_F(OutageTest, StatusNeverShowsAStoreAsUpThatDiedBeforeTheRequest) {
+  const auto get_store_state = [&] {
+    const api::ClusterStatus status = *world.wait_for(backend.get_status());
+    return std::ranges::find(status.nodes(), "store-2", &api::Node::id)->state();
+  };
+  world.run_for(10s);
+  ASSERT_EQ(get_store_state(), api::NODE_STATE_UP);
+  ASSERT_TRUE(cluster.apply_fault({}, {{load::Role::kStore, 2}}));
+  for (int request_index = 0; request_index < 10; ++request_index)
+    EXPECT_NE(get_store_state(), api::NODE_STATE_UP);
+}
+
 TEST_F(OutageTest, MemberWhoLeavesMidSongStaysCompleteThroughAFailover) {
   sing_for(5s);
   ana.leave_room();

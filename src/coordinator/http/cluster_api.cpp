@@ -158,7 +158,11 @@ std::map<std::string, pb::NodeRecord> ClusterApi::list_nodes() const {
 }
 
 ApiReply ClusterApi::report_status(Future<> refreshed, Time min_store_status_time) {
+  // `cuckoo node check-restart` relies on it: a store is up only if it has answered since the
+  // request arrived.
+  Future<std::set<uint64_t>> pings = roster_.find_silent_stores();
   co_await refreshed;
+  const std::set<uint64_t> silent_incarnations = co_await pings;
   api::ClusterStatus status;
   status.set_is_stale(!environment_.etcd_guard.is_usable() || !directory_.is_connected() ||
                       !index_.is_loaded() || !roster_.is_loaded() || !takeovers_.is_loaded() ||
@@ -177,7 +181,8 @@ ApiReply ClusterApi::report_status(Future<> refreshed, Time min_store_status_tim
   if (takeovers_.is_loaded() && guard.is_usable() && directory_.is_connected())
     status.set_takeover_count(takeovers_.get_count());
   for (const auto& [node_id, record] : list_nodes()) {
-    const pb::MixerLoad& load = (*status.add_nodes() = describe_node(record)).load();
+    const bool is_silent = silent_incarnations.contains(record.incarnation());
+    const pb::MixerLoad& load = (*status.add_nodes() = describe_node(record, is_silent)).load();
     status.set_seat_capacity(status.seat_capacity() + load.seat_capacity());
     status.set_reserved_seats(status.reserved_seats() + load.reserved_seats());
     status.set_member_count(status.member_count() + load.member_count());
@@ -190,7 +195,7 @@ ApiReply ClusterApi::report_status(Future<> refreshed, Time min_store_status_tim
   co_return api::make_json_response(status);
 }
 
-api::Node ClusterApi::describe_node(const pb::NodeRecord& record) {
+api::Node ClusterApi::describe_node(const pb::NodeRecord& record, bool is_silent) {
   const bool is_registered = directory_.find_node(record.id()) != nullptr;
   // A mixer that has lost only etcd still serves its rooms.
   const auto mixer = monitor_.find_mixer(record.id());
@@ -198,7 +203,7 @@ api::Node ClusterApi::describe_node(const pb::NodeRecord& record) {
   api::Node node = make_node_view(record);
   if (!is_registered) {
     node.set_state(api::NODE_STATE_DOWN);
-  } else if (roster_.is_silent(record)) {
+  } else if (is_silent) {
     node.set_state(api::NODE_STATE_UNREACHABLE);
   } else if (record.role() == pb::NODE_ROLE_STORE) {
     node = make_store_view(record, store_statuses_);
@@ -217,7 +222,7 @@ ApiReply ClusterApi::retire_node(ApiRequest request) {
   if (!record)
     co_return Error{ErrorCode::kNotFound, "no node has the id " + api::percent_encode(node_id)};
   const Error running_error{ErrorCode::kConflict, node_id + " is not down: stop it first"};
-  const api::Node node = describe_node(record.mapped());
+  const api::Node node = describe_node(record.mapped(), roster_.is_silent(record.mapped()));
   if (node.state() != api::NODE_STATE_DOWN) co_return running_error;
   if (node.role() == pb::NODE_ROLE_STORE) {
     const auto statuses = co_await store_.get_store_statuses();

@@ -31,7 +31,7 @@ class ClusterApi {
   ApiReply get_status();
   ApiReply report_status(Future<> refreshed, Time min_store_status_time);
   [[nodiscard]] std::map<std::string, pb::NodeRecord> list_nodes() const;
-  api::Node describe_node(const pb::NodeRecord& record);
+  api::Node describe_node(const pb::NodeRecord& record, bool is_silent);
   ApiReply retire_node(ApiRequest request);
   ApiReply drain_node(const ApiRequest& request);
   ApiReply drain_mixer(pb::NodeRecord record);

@@ -15,7 +15,7 @@ NodeRoster::NodeRoster(Environment environment, const cluster::NodeDirectory& di
       index_(index),
       mirror_(environment, cluster::kRosterPrefix,
               std::bind_front(&NodeRoster::apply_events, this)) {
-  ping_nodes();
+  ping_periodically();
 }
 
 std::map<std::string, pb::NodeRecord> NodeRoster::list_nodes() const {
@@ -52,28 +52,43 @@ void NodeRoster::apply_events(const std::vector<cluster::WatchEvent>& events) {
   }
 }
 
-Detached NodeRoster::ping_nodes() {
-  const pb::PingRequest request;
+Future<std::set<uint64_t>> NodeRoster::find_silent_stores() {
+  return ping_nodes(
+      [this](const pb::NodeRecord& node) {
+        return node.role() == pb::NODE_ROLE_STORE && !is_silent(node);
+      },
+      silent_incarnations_);
+}
+
+Detached NodeRoster::ping_periodically() {
+  const auto is_selected = [this](const pb::NodeRecord& node) {
+    return index_.is_loaded() && node.role() != pb::NODE_ROLE_MIXER;
+  };
   for (;;) {
     Future<> next_round = environment_.scheduler.sleep_for(kPingInterval);
-    std::vector<std::pair<uint64_t, Future<Result<pb::PingRequest>>>> replies;
-    for (const auto& [node_id, node] : directory_.get_nodes()) {
-      if (!index_.is_loaded() || node.role() == pb::NODE_ROLE_MIXER ||
-          node_id == directory_.get_self().id())
-        continue;
-      replies.emplace_back(node.incarnation(), environment_.transport.call<pb::PingRequest>(
-                                                   node.rpc_address(), request, kPingInterval));
-    }
-    std::set<uint64_t> silent_incarnations;
-    for (auto& [incarnation, reply] : replies) {
-      const Result<pb::PingRequest> response = co_await reply;
-      // A restarted node answers at the same address before it has registered.
-      if (!response || response->incarnation() != incarnation)
-        silent_incarnations.insert(incarnation);
-    }
-    silent_incarnations_ = std::move(silent_incarnations);
+    Future<std::set<uint64_t>> round = ping_nodes(is_selected);
+    silent_incarnations_ = co_await round;
     co_await next_round;
   }
+}
+
+Future<std::set<uint64_t>> NodeRoster::ping_nodes(
+    std::function<bool(const pb::NodeRecord&)> is_selected,
+    std::set<uint64_t> silent_incarnations) {
+  const pb::PingRequest request;
+  std::vector<std::pair<uint64_t, Future<Result<pb::PingRequest>>>> replies;
+  for (const auto& [node_id, node] : directory_.get_nodes()) {
+    if (node_id == directory_.get_self().id() || !is_selected(node)) continue;
+    replies.emplace_back(node.incarnation(), environment_.transport.call<pb::PingRequest>(
+                                                 node.rpc_address(), request, kPingInterval));
+  }
+  for (auto& [incarnation, reply] : replies) {
+    const Result<pb::PingRequest> response = co_await reply;
+    // A restarted node answers at the same address before it has registered.
+    if (!response || response->incarnation() != incarnation)
+      silent_incarnations.insert(incarnation);
+  }
+  co_return silent_incarnations;
 }
 
 }  // namespace cuckoo::coordinator

@@ -23,12 +23,19 @@ class NodeRoster {
   [[nodiscard]] bool is_silent(const pb::NodeRecord& node) const {
     return silent_incarnations_.contains(node.incarnation());
   }
+  /// Pings the stores now, and returns the incarnations of those that do not answer or are already
+  /// known to be silent.
+  Future<std::set<uint64_t>> find_silent_stores();
   /// Fails with kConflict if the node is registered.
   Future<Status> retire_node(std::string node_id);
 
  private:
   void apply_events(const std::vector<cluster::WatchEvent>& events);
-  Detached ping_nodes();
+  Detached ping_periodically();
+  /// Pings the other registered nodes that `is_selected`. Adds the incarnations of those that do
+  /// not answer to `silent_incarnations`, and returns it.
+  Future<std::set<uint64_t>> ping_nodes(std::function<bool(const pb::NodeRecord&)> is_selected,
+                                        std::set<uint64_t> silent_incarnations = {});
 
   Environment environment_;
   const cluster::NodeDirectory& directory_;
