@@ -63,6 +63,12 @@ The difference there is within the noise. In the phase with one slow disk, the s
 Each of these changes to the code made at least one of them fail: no hold, no filter, dropping all held frames, a read from one store, counting a store before its comparison, no process numbers, no lift,
 a fence during a known outage of etcd, none for a sealed take, and none after a run's own leave.
 
+## Found by an independent test
+
+A cut-off primary that lacked a mute lifted its fence on an etcd that had been restored from before the mute. Its own record matched the backup, and its write came before any other
+node had recorded the loss, so 876 muted frames were stored (simulated). A lift now first checks etcd against two of the room's stores
+(`RestoredRecordTest.CutOffPrimaryLiftsNoFenceOfAMuteThatTheBackupLacks`). A backup from after those stores last reached etcd still passes that check.
+
 ## Not covered
 
 A fence ends a capture, and a stop does not. A cut-off mixer that missed a stop saves frames past it, which the take keeps but does not render, as it would from an upload.

@@ -115,6 +115,7 @@ class FaultyWriter final : public store::TakeWriter {
   Future<Status> write_fence(TakeId take_id, pb::CaptureFence fence) override {
     return writer_->write_fence(take_id, std::move(fence));
   }
+  Future<Status> confirm_etcd(RoomId room_id) override { return writer_->confirm_etcd(room_id); }
   void release_room(RoomId room_id) override { writer_->release_room(room_id); }
   void append_declaration(TakeId take_id, MemberId member_id,
                           const pb::CaptureDeclaration& declaration, uint64_t receipt) override {

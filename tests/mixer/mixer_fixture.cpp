@@ -39,6 +39,7 @@ class FakeTakeWriter final : public store::TakeWriter {
     if (host_.reaches_stores) co_return Status();
     co_return Error{ErrorCode::kUnavailable, "the stores are unreachable"};
   }
+  Future<Status> confirm_etcd(RoomId /*room_id*/) override { co_return Status(); }
   void release_room(RoomId /*room_id*/) override {}
   Future<Status> seal_take(pb::TakeDescription description) override {
     cluster_.sealed_takes.push_back(std::move(description));

@@ -345,6 +345,45 @@ TEST_F(SaveFenceTest, FenceOfAPrimaryThatDiesBeforeTheCommitIsLifted) {
   EXPECT_TRUE(std::ranges::any_of(record.recent_events(), &pb::RoomEvent::has_lifted_fence));
 }
 
+/// The parameter is whether the other nodes reach the restored etcd too.
+class RestoredRecordTest : public SaveFenceTest, public testing::WithParamInterface<bool> {};
+
+TEST_P(RestoredRecordTest, CutOffPrimaryLiftsNoFenceOfAMuteThatTheBackupLacks) {
+  const std::string primary_id = get_mixer_id(0);
+  const HostSet other_hosts = {get_mixer_id(1), get_mixer_id(2), "backend", "client",
+                               "store-0",       "store-1",       "store-2"};
+  add_partition({primary_id});
+  const auto backup = cluster.simulation.etcd.get_key_space();
+  cluster.run_for(3s);
+  const Result<pb::RoomEvent> mute = cluster.apply_command(kRoom, make_mute());
+  ASSERT_TRUE(mute);
+  cluster.run_for(3s);
+  cluster.simulation.etcd.kill_all_members();
+  cluster.simulation.etcd.get_key_space() = backup;
+  heal_partitions();
+  add_partition({primary_id}, true);
+  if (!GetParam()) add_cut(other_hosts, etcd_hosts);
+  cluster.simulation.etcd.restart_all_members();
+  cluster.run_for(15s);
+  EXPECT_EQ(count_stored_frames(*ana, mute->tick() + kMuteDelayTicks), 0);
+
+  heal_partitions();
+  add_partition({primary_id}, true);
+  cluster.run_for(3s);
+  ASSERT_TRUE(stores.recover_cluster());
+  cluster.run_for(1min);
+  EXPECT_EQ(count_stored_frames(*ana, mute->tick() + kMuteDelayTicks), 0);
+  EXPECT_EQ(count_lost_frames(*ana), 0);
+  EXPECT_EQ(count_lost_frames(*bo), 0);
+  const auto manifest = stores.wait_for(stores.get_client().get_manifest(take_id));
+  ASSERT_TRUE(manifest);
+  // Uploads are checked against this window.
+  EXPECT_EQ(manifest->description().participants(0).windows(0).end_tick(),
+            mute->tick() + kMuteDelayTicks);
+}
+
+INSTANTIATE_TEST_SUITE_P(WithAndWithoutOtherNodes, RestoredRecordTest, testing::Bool());
+
 TEST_F(SaveFenceTest, MuteDuringAKnownOutageOfEtcdPausesNoSaving) {
   const std::string primary_id = get_mixer_id(0);
   add_cut(mixer_hosts, etcd_hosts);

@@ -117,6 +117,14 @@ Detached FenceKeeper::lift_fence(TakeFence fence) {
   // The log can call the writer, from which this was called.
   co_await context_.environment.scheduler.sleep_for({});
   if (keeper.expired()) co_return;
+  // A backup of etcd can lack the event that uses the fence, and still have this mixer's record.
+  const Status status =
+      co_await context_.take_writer.confirm_etcd(log_.get_record().state().room_id());
+  if (keeper.expired()) co_return;
+  if (!status || pending_fences_.contains(fence)) {
+    is_lifting_ = false;
+    co_return;
+  }
   // A mixer that has been replaced learns of that from this write.
   const RoomLog::Proposal proposal =
       [fence](const pb::RoomRecord& record) -> Result<pb::RoomEvent> {

@@ -4,8 +4,6 @@
 
 #include <algorithm>
 
-#include "store/client/placement_map.h"
-
 namespace cuckoo::store {
 namespace {
 
@@ -19,17 +17,17 @@ Future<Status> verify_with_store(Environment environment, std::string address) {
   co_return co_await environment.etcd_guard.verify_etcd(*witness);
 }
 
-Future<Status> verify_with_majority(Environment environment, const pb::PlacementMap& map) {
+/// Succeeds once over half of `store_count` stores have confirmed etcd.
+Future<Status> verify_with_majority(Environment environment,
+                                    const std::vector<std::string>& addresses, size_t store_count) {
   struct Tally {
     size_t pending_count = 0;
     size_t confirmed_count = 0;
   };
-  const size_t store_count = std::ranges::count_if(map.stores(), is_present);
-  const auto tally = std::make_shared<Tally>(Tally{static_cast<size_t>(map.stores_size())});
+  const auto tally = std::make_shared<Tally>(Tally{addresses.size()});
   const Promise<Status> outcome;
-  // A store that is absent in the map may be back, and is as good a witness as any.
-  for (const pb::PlacedStore& store : map.stores()) {
-    verify_with_store(environment, store.address()).then([=](const Status& status) {
+  for (const std::string& address : addresses) {
+    verify_with_store(environment, address).then([=](const Status& status) {
       if (status && 2 * ++tally->confirmed_count > store_count) outcome.resolve({});
       if (--tally->pending_count != 0) return;
       outcome.resolve(
@@ -50,7 +48,19 @@ Future<Status> confirm_etcd(Environment environment) {
   if (entry->revision == 0) co_return Status();
   const MapPointer map = parse_placement_map(entry->value);
   if (!map) co_return make_no_map_error();
-  co_return co_await verify_with_majority(environment, *map);
+  // A store that is absent in the map may be back, and is as good a witness as any.
+  std::vector<std::string> addresses;
+  for (const pb::PlacedStore& store : map->stores()) addresses.push_back(store.address());
+  const size_t store_count = std::ranges::count_if(map->stores(), is_present);
+  co_return co_await verify_with_majority(environment, addresses, store_count);
+}
+
+Future<Status> confirm_etcd(Environment environment, const MapPointer& map, RoomId room_id) {
+  if (!map) return make_ready_future<Status>(make_no_map_error());
+  std::vector<std::string> addresses;
+  for (const StoreIndex index : get_replicas(get_group(*map, room_id)))
+    addresses.push_back(map->stores(static_cast<int>(index)).address());
+  return verify_with_majority(environment, addresses, addresses.size());
 }
 
 }  // namespace cuckoo::store

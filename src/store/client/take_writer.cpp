@@ -9,6 +9,7 @@
 #include "store/client/blob_format.h"
 #include "store/client/chunk_replicator.h"
 #include "store/client/description_changes.h"
+#include "store/client/etcd_confirmation.h"
 #include "store/client/fence_gate.h"
 #include "store/client/fence_write.h"
 #include "store/client/store_transport.h"
@@ -128,6 +129,10 @@ class ChunkingTakeWriter final : public TakeWriter {
   Future<Status> write_fence(TakeId take_id, pb::CaptureFence fence) override {
     return write_capture_fence(environment_.transport, replicator_.get_map(), take_id,
                                std::move(fence));
+  }
+
+  Future<Status> confirm_etcd(RoomId room_id) override {
+    return store::confirm_etcd(environment_, replicator_.get_map(), room_id);
   }
 
   void release_room(RoomId room_id) override {

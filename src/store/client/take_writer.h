@@ -72,6 +72,9 @@ class TakeWriter {
   /// After a failure, the fence may take effect or not.
   virtual Future<Status> write_fence(TakeId take_id, pb::CaptureFence fence) = 0;
 
+  /// Succeeds if etcd has all that two of the room's replicas have seen of it, and so is no backup.
+  virtual Future<Status> confirm_etcd(RoomId room_id) = 0;
+
   /// Drops the room's unsaved frames, which its clients resend to the new primary.
   virtual void release_room(RoomId room_id) = 0;
 
