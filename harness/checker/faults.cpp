@@ -5,8 +5,10 @@
 namespace cuckoo::checker {
 namespace {
 
-/// The longest that a restarted store needs both of its peers.
+/// The longest that a store needs both of its peers after disk damage or a power loss.
 constexpr Duration kStoreComparisonTime = 5s;
+/// The same after a restart beside two verified peers.
+constexpr Duration kRestartComparisonTime = 500ms;
 
 bool damages_disk(const history::FaultRecord& fault) {
   constexpr std::array kDamagingActions{"wipe", "restore_old_disk", "flip_bits", "truncate_file"};
@@ -42,9 +44,12 @@ std::vector<Period> find_store_quorum_losses(const history::RunHistory& run) {
       const Period overlap(std::max(first.interval.start, second.interval.start),
                            std::min(first.interval.end, second.interval.end));
       if (overlap.start <= overlap.end) losses.push_back(overlap);
+      const Duration comparison_time = damages_disk(first) || first.node_ids.size() > 1
+                                           ? kStoreComparisonTime
+                                           : kRestartComparisonTime;
       if ((damages_disk(first) || first.action == "kill") &&
           second.interval.end != history::kNever &&
-          Period(first.interval).widen_by(0s, kStoreComparisonTime).overlaps(second.interval)) {
+          Period(first.interval).widen_by(0s, comparison_time).overlaps(second.interval)) {
         losses.emplace_back(overlap.start, second.interval.end);
       }
     }

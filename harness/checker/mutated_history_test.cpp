@@ -416,10 +416,10 @@ TEST_F(MutatedHistory, TakeMayWaitOnlyForAStoreThatARestartedOneCouldNotCompareW
   EXPECT_TRUE(is_late("wipe", 6s, 60s));
   EXPECT_TRUE(is_late("wipe", 9s, 90s));
   EXPECT_TRUE(is_late("wipe", 6s, history::kNever));
-  EXPECT_FALSE(is_late("kill", 6s, 90s));
-  EXPECT_TRUE(is_late("kill", 6s, 60s));
-  EXPECT_TRUE(is_late("kill", 9s, 90s));
-  EXPECT_TRUE(is_late("pause", 6s, 90s));
+  EXPECT_FALSE(is_late("kill", 2400ms, 90s));
+  EXPECT_TRUE(is_late("kill", 2400ms, 60s));
+  EXPECT_TRUE(is_late("kill", 3s, 90s));
+  EXPECT_TRUE(is_late("pause", 2400ms, 90s));
 }
 
 class RevisedTake : public MutatedHistory {
