@@ -14,3 +14,6 @@ tick as `stop_tick`. That also corrects takes that are stored already. A seek th
 the stores' rule that a segment only moves to a later tick, by which they tell a former primary's stop from its successor's.
 
 **Tests.** `TakeViewTest`, `tests/regression/test_song_end.py`.
+
+**A later case.** A history of real processes had a pause that a failover delayed to frame 622 of 600, then a play and a seek. The view listed the pause at 600 and the play at 622,
+so it now limits every `start_frame_index` too. The seek keeps its tick, so that play still lasts one tick past the song's end, without a frame.

@@ -21,6 +21,7 @@ void clamp_segments_to_song(pb::TakeDescription& take) {
     const pb::Segment& previous = take.segments(index - 1);
     pb::Segment& segment = *take.mutable_segments(index);
     segment.set_left_frame_index(std::min(segment.left_frame_index(), song_end));
+    segment.set_start_frame_index(std::min(segment.start_frame_index(), song_end));
     // The start of a seek's segment dates its frames, so it cannot move.
     if (previous.take_number() == 0 || segment.take_number() != 0) continue;
     const int64_t song_end_tick = int64_t{previous.start_tick()} + song_end -

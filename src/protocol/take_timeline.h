@@ -12,7 +12,7 @@ namespace cuckoo::protocol {
 uint32_t get_played_end(const pb::TakeDescription& take, int index);
 
 /// Moves each pause and stop that took effect after the song's end back to that end, and limits
-/// every left_frame_index to it. get_played_end() and a stopped take's stop tick do not change.
+/// every frame index to it. The played positions and a stopped take's stop tick do not change.
 void clamp_segments_to_song(pb::TakeDescription& take);
 
 /// For a take that is not stopped, returns the start of its last segment.

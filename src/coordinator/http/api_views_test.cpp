@@ -55,6 +55,16 @@ TEST_F(TakeViewTest, DelayedSeekAndPauseLeaveTheSongAtItsEnd) {
   EXPECT_EQ(protocol::get_stop_tick(take), 1450);
 }
 
+TEST_F(TakeViewTest, PlayAfterADelayedPauseResumesAtThePositionLeft) {
+  apply_command(pb::COMMAND_PAUSE, 1272);
+  apply_command(pb::COMMAND_PLAY, 1273);
+  apply_command(pb::COMMAND_SEEK, 1274, 100);
+  const pb::TakeDescription take = get_description();
+  EXPECT_EQ(take.segments(1).left_frame_index(), 250);
+  EXPECT_EQ(take.segments(2).start_frame_index(), 250);
+  EXPECT_EQ(take.segments(3).start_frame_index(), 100);
+}
+
 TEST_F(TakeViewTest, TimelyStopIsUnchanged) {
   apply_command(pb::COMMAND_STOP, 1200, 250);
   const pb::TakeDescription take = get_description();
