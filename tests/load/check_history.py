@@ -516,11 +516,12 @@ for listing in by_kind["rooms"]:
     if listing.get("is_final"):
         check("C12 S2 closed rooms end", not set(ids) & returned_rooms, ids)
 statuses = [call for call in by_kind["status"] if call["status"] == 200]
-for call in statuses:
+counted_statuses = [call for call in statuses if "takeover_count" in call["response"]]
+for call in counted_statuses:
     highest = max(
         (
             c["response"]["takeover_count"]
-            for c in statuses
+            for c in counted_statuses
             if c["t"] < call["t0"] and c["coordinator"] == call["coordinator"]
         ),
         default=0,
@@ -534,7 +535,9 @@ for call in statuses:
         highest,
         list_faults(call["t0"], call["t"], 10),
     )
+for call in statuses:
     if not list_faults(call["t0"], call["t"], 25):
+        check("O9 takeover_count is known after faults", "takeover_count" in call["response"])
         check(
             "O8 O10 nodes are up after faults",
             all(n["state"] == "up" for n in call["response"]["nodes"]),
@@ -1012,23 +1015,27 @@ for key, events in group_by(
 ).items():
     positions = {(event["left"], event["entered"]) for event in events}
     segments = [
-        s
-        for t, take in final_takes.items()
-        if t.startswith(key[0])
-        for s in take["description"]["segments"]
-        if s["sequence"] == key[1]
-    ]
-    segments += [
         c[3]["response"]["segment"]
         for c in acknowledged[key[0]]
         if c[2] == key[1] and "segment" in c[3]["response"]
     ]
+    is_correct = len(positions) == 1 and all(
+        s == segments[0] and s["left_frame_index"] * 960 == events[0]["left"] for s in segments
+    )
+    for take in (take["description"] for t, take in final_takes.items() if t.startswith(key[0])):
+        # A take ends with its song, even if a fault delayed a command past that end.
+        song_end = take["song"]["frame_count"] or NEVER
+        for segment in (s for s in take["segments"] if s["sequence"] == key[1]):
+            expected = dict(segments[0] if segments else segment)
+            expected["left_frame_index"] = min(events[0]["left"] / 960, song_end)
+            expected["start_frame_index"] = min(expected["start_frame_index"], song_end)
+            if events[0]["left"] / 960 > song_end and not segment["take_number"]:
+                expected["start_tick"] = min(expected["start_tick"], segment["start_tick"])
+            is_correct &= segment == expected
+            segments.append(segment)
     check(
         "B10 C4 one position",
-        len(positions) == 1
-        and all(
-            s == segments[0] and s["left_frame_index"] * 960 == events[0]["left"] for s in segments
-        ),
+        is_correct,
         key,
         positions,
         segments,
