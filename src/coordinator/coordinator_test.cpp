@@ -150,7 +150,8 @@ TEST_F(CoordinatorTest, OpenApiFileListsExactlyTheServedRoutes) {
   }
   Metrics metrics;
   coordinators[origins[0]]->service->collect_metrics(metrics);
-  std::set<std::string> served_routes;
+  // app/node/browser_api.cpp answers this route before the router.
+  std::set<std::string> served_routes = {"GET /v1/webtransport-certificates"};
   for (const Metric& metric : metrics) {
     if (metric.labels.contains("route")) served_routes.insert(metric.labels.at("route"));
   }
