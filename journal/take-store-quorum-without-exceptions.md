@@ -74,3 +74,13 @@ Simulated, on seeds that had never run: 161 of `LoseNoSavedFrame`, 625 of `LoseN
 Once writers read the capture fences first, `StoreWipedBetweenTheTwoAcknowledgementsFetchesTheChunkAgain` wiped the store before any append, and it was rewritten to test that read. It is back, with its 3 s delay and its 1 s limit. It holds one answer so that exactly one disk has the chunk at the wipe, asserts that, and runs 8 seeds.
 
 No frame was reported as saved with one copy; with the comparison of process numbers removed, the test shows that loss. But it missed the 1 s limit: after it discarded the first acknowledgement, the writer waited for the third call's timeout of 5 s. It now retries at once, one time per chunk. The read of the fences still waits for its third call.
+
+## Found by an independent test
+
+- A comparison lists the open and the unrevised takes. A store that heard of a seal before it had the manifest listed the take as neither, so a wiped peer was verified without
+  a saved late chunk. Such a take is now marked unrevised (`Comparison.CopiesALateChunkFromAPeerThatLacksTheManifest`). The model copies all chunks in one step, and so could not show it.
+- The peers of a store with `damaged-*` had to be verified since its latest incarnation. A second process under its id starts another one, after which the directory was deleted although a peer
+  had restarted during the rebuild. The time of the quarantine now counts (`Removal.LaterComparisonOfTheSameProcessDeletesNoQuarantinedFiles`).
+- That decision was made at the next report, after the check of the files and a further poll. A peer's restart up to 1 s after the quarantine (simulated) therefore kept the directory for good, although the
+  comparison had ended. It is now made, and synced, as the comparison ends, unless a group has moved meanwhile (`Removal.RestartKeepsQuarantinedFilesOnlyBeforeTheComparisonWithVerifiedPeers`).
+- The checker allowed a restarted store 5 s in which it needed both peers. Beside verified peers it now allows 0.5 s, as the seed generator does.

@@ -92,6 +92,35 @@ TEST(Comparison, DigestsAfterSealsErasuresAndHandOffsEqualRecomputedOnes) {
   }
 }
 
+TEST(Comparison, CopiesALateChunkFromAPeerThatLacksTheManifest) {
+  StoreCluster cluster;
+  simulator::Network& network = cluster.simulation.network;
+  cluster.run_for(10s);
+  const auto isolation = cluster.isolate_store(1);
+  const TakeId take_id = cluster.record_takes(1)[0];
+  // Longer than the network retransmits the proposal.
+  cluster.run_for(20s);
+  // Store 1 gets the late chunk before it hears of the seal.
+  const auto peer_cut = network.add_partition({"store-1"}, {"store-0", "store-2"});
+  network.add_partition({"mixer-0"}, {"store-2"});
+  network.heal_partition(isolation);
+  cluster.run_for(3s);
+  cluster.append_range(take_id, 20, 30);
+  ASSERT_TRUE(cluster.wait_until_saved());
+  cluster.kill_store(0);
+  cluster.stores[0].disk.wipe_contents();
+  // A full store does not fetch the manifest.
+  cluster.stores[1].disk.set_space(0);
+  network.heal_partition(peer_cut);
+  cluster.run_for(3s);
+  cluster.start_store(0);
+  ASSERT_TRUE(wait_until_verified(cluster, 0, 10s));
+  cluster.run_for(10s);
+  cluster.kill_store(1);
+  cluster.run_for(20s);
+  EXPECT_TRUE(cluster.verify_take(take_id));
+}
+
 TEST(Comparison, MalformedPrefixesAreRefused) {
   StoreCluster cluster;
   pb::ListDigestsRequest digests_request;

@@ -227,9 +227,26 @@ TEST(Removal, QuarantinedFilesAreKeptIfARolledBackPeerHasLostTheOtherCopy) {
   EXPECT_TRUE(cluster.stores[0].disk.has_quarantined_files());
 }
 
+TEST(Removal, LaterComparisonOfTheSameProcessDeletesNoQuarantinedFiles) {
+  StoreCluster cluster;
+  cluster.record_takes(1);
+  cluster.stores[0].disk.quarantine_contents();
+  cluster.start_store(1);
+  ASSERT_TRUE(cluster.wait_until_settled());
+  ASSERT_TRUE(cluster.stores[0].disk.has_quarantined_files());
+  // A second process under its id makes store 0 compare itself again, now with verified peers.
+  cluster.stores.push_back({"store-0", "rack-0", "store-3"});
+  cluster.start_store(3);
+  cluster.run_for(2s);
+  cluster.kill_store(3);
+  cluster.run_for(1min);
+  ASSERT_TRUE(cluster.stores[0].service->is_ready());
+  EXPECT_TRUE(cluster.stores[0].disk.has_quarantined_files());
+}
+
 TEST(Removal, RestartKeepsQuarantinedFilesOnlyBeforeTheComparisonWithVerifiedPeers) {
   for (const size_t restarted_index : {0, 1}) {
-    for (const Duration delay : {1ms, 10000ms}) {
+    for (const Duration delay : {1ms, 600ms, 10000ms}) {
       StoreCluster cluster(3, 1, {.repair_bytes_per_second = 10e3});
       cluster.record_takes(30, 200);
       cluster.run_for(10s);
@@ -244,8 +261,9 @@ TEST(Removal, RestartKeepsQuarantinedFilesOnlyBeforeTheComparisonWithVerifiedPee
 }
 
 TEST(Removal, MetricShowsQuarantinedFilesUntilTheyAreDeleted) {
-  StoreCluster cluster;
-  cluster.record_takes(1);
+  // The rebuild then takes several seconds.
+  StoreCluster cluster(3, 1, {.repair_bytes_per_second = 10e3});
+  cluster.record_takes(3, 200);
   cluster.run_for(10s);
   cluster.stores[0].disk.quarantine_contents();
   for (const auto& [duration, expected_value] : {std::pair(2s, 1), {30s, 0}}) {

@@ -70,6 +70,12 @@ Status Replica::check_writable() const {
   return last_heartbeat_status_;
 }
 
+void Replica::mark_quarantine_compared(uint64_t quarantine_id) {
+  if (!is_metadata_current_ || identity_->compared_quarantine_id() == quarantine_id) return;
+  identity_->set_compared_quarantine_id(quarantine_id);
+  persist_metadata();
+}
+
 bool Replica::is_ready() const {
   if (!is_loaded() || trust_.get_trust() == pb::TRUST_EMPTY || !check_writable()) return false;
   return trust_.get_trust() == pb::TRUST_VERIFIED || filter_unknown_fences(current_groups_).none();
@@ -231,6 +237,8 @@ void Replica::observe_reset() {
   const uint64_t reset_count = chunk_store_.get_state().reset_count;
   if (std::exchange(reset_count_, reset_count) == reset_count) return;
   log_warning("store {} has reopened its files and compares them with its peers'", node_id);
+  disk_open_time_ = environment.scheduler.now();
+  has_seen_move_ = false;
   start_incarnation();
 }
 
@@ -270,6 +278,7 @@ void Replica::apply_map() {
     const size_t set_count = own_index ? std::ranges::count(group.store_indexes(), *own_index) : 0;
     const bool is_current = own_index && std::ranges::count(get_replicas(group), *own_index) != 0;
     held_groups_[group_index] = set_count != 0;
+    has_seen_move_ |= set_count != 0 && has_earlier_replicas(group);
     current_groups_[group_index] = is_current;
     joined_groups_[group_index] =
         std::cmp_less(set_count * kReplicaCount, group.store_indexes_size());

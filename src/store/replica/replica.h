@@ -55,9 +55,7 @@ class Replica {
     if (is_metadata_current_) identity_->set_keeps_quarantined_files(true);
   }
   /// Records that the disk has heard of every take in those files. The next quarantine discards it.
-  void mark_quarantine_compared(uint64_t quarantine_id) {
-    if (is_metadata_current_) identity_->set_compared_quarantine_id(quarantine_id);
-  }
+  void mark_quarantine_compared(uint64_t quarantine_id);
 
   /// True once the disk's metadata is read and a placement map of its cluster is known.
   [[nodiscard]] bool is_loaded() const {
@@ -134,6 +132,10 @@ class Replica {
   /// Ends a request of several disk jobs: fails if the disk was reset or the group moved meanwhile.
   Status check_unchanged(uint64_t incarnation, RoomId room_id, uint64_t group_epoch);
   [[nodiscard]] Time get_incarnation_start() const { return incarnation_start_; }
+  /// The start of the process, or the last reset. Later incarnations can have the same files.
+  [[nodiscard]] Time get_disk_open_time() const { return disk_open_time_; }
+  /// True if one of the store's groups has had an earlier replica set since that time.
+  [[nodiscard]] bool has_seen_move() const { return has_seen_move_; }
   /// Raises and returns DiskIdentity.min_incarnation, which may not be synced yet, or 0 if it is
   /// unknown.
   uint64_t promise_incarnation(uint64_t cluster_incarnation, uint64_t recovery_id);
@@ -161,6 +163,8 @@ class Replica {
   uint64_t reset_count_;
   uint64_t incarnation_;
   Time incarnation_start_;
+  Time disk_open_time_ = incarnation_start_;
+  bool has_seen_move_ = false;
   TrustState trust_;
   Time verification_time_;
   ProcessRegistry processes_{node_id, environment.random};

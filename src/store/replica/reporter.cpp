@@ -86,13 +86,6 @@ void Reporter::check_last_report(const cluster::KeyValue& entry) {
   }
 }
 
-void Reporter::delete_quarantine_if_redundant(uint64_t quarantine_id, bool is_rebuilt) {
-  if (quarantine_id != 0 && synchronizer_.have_peers_stayed_verified())
-    replica_.mark_quarantine_compared(quarantine_id);
-  const uint64_t compared_id = replica_.get_synced_identity().compared_quarantine_id();
-  if (is_rebuilt && compared_id != 0) replica_.delete_quarantined_files(compared_id);
-}
-
 Future<Status> Reporter::update_report() {
   pb::StoreReport report = report_;
   const DiskState disk = replica_.get_disk_state();
@@ -134,8 +127,10 @@ Future<Status> Reporter::update_report() {
   const bool is_rebuilt = report.trust() == pb::TRUST_VERIFIED &&
                           report.unsynchronized_groups().empty() &&
                           report.incomplete_take_count() == 0;
-  if (disk.has_quarantined_files && replica_.check_incarnation(report.incarnation()))
-    delete_quarantine_if_redundant(disk.quarantine_id, is_rebuilt);
+  const uint64_t compared_id = replica_.get_synced_identity().compared_quarantine_id();
+  if (disk.has_quarantined_files && is_rebuilt && compared_id != 0 &&
+      replica_.check_incarnation(report.incarnation()))
+    replica_.delete_quarantined_files(compared_id);
   report_ = std::move(report);
   co_return status;
 }

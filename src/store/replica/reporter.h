@@ -16,9 +16,6 @@ class Reporter {
   Detached report_periodically();
   /// `entry` is the report that etcd had when this process started.
   void check_last_report(const cluster::KeyValue& entry);
-  /// Deletes the quarantined files once the store `is_rebuilt` from peers that were verified
-  /// without it, and records that comparison in case the store restarts first.
-  void delete_quarantine_if_redundant(uint64_t quarantine_id, bool is_rebuilt);
   Future<Status> update_report();
 
   Replica& replica_;

@@ -35,13 +35,22 @@ int64_t Synchronizer::get_peer_retention_cutoff_unix_ms() const {
 }
 
 bool Synchronizer::have_peers_stayed_verified() const {
-  const Time start_time = replica_.get_incarnation_start();
+  const TrustState& trust = replica_.get_trust_state();
+  const Time open_time = replica_.get_disk_open_time();
+  Time min_answer_time = open_time;
+  if (replica_.has_seen_move()) {
+    // A peer can have helped to end that move without being scanned by this store.
+    if (trust.get_trust() != pb::TRUST_VERIFIED) return false;
+    min_answer_time = replica_.get_verification_time();
+  } else if (trust.get_trust() != pb::TRUST_VERIFIED &&
+             (replica_.get_held_groups() & ~trust.get_verified_groups(Comparison::kBlobs)).any()) {
+    return false;
+  }
   const auto has_stayed_verified = [&](const auto& entry) {
-    return entry.second.verification_time < start_time &&
-           entry.second.answer_time > replica_.get_verification_time();
+    return entry.second.verification_time < open_time && entry.second.answer_time > min_answer_time;
   };
-  return replica_.get_trust() == pb::TRUST_VERIFIED && last_peer_removal_time_ < start_time &&
-         !peers_.empty() && std::ranges::all_of(peers_, has_stayed_verified);
+  return last_peer_removal_time_ < open_time && !peers_.empty() &&
+         std::ranges::all_of(peers_, has_stayed_verified);
 }
 
 size_t Synchronizer::count_unproven_groups() const {
@@ -304,6 +313,9 @@ void Synchronizer::update_trust() {
       replica_.get_trust_state().get_verified_groups(Comparison::kBlobs);
   if (!is_store_verified && (groups & ~verified_groups).none() && repairer_.has_checked_files())
     replica_.mark_verified();
+  const uint64_t quarantine_id = replica_.get_disk_state().quarantine_id;
+  if (quarantine_id != 0 && have_peers_stayed_verified())
+    replica_.mark_quarantine_compared(quarantine_id);
 }
 
 void Synchronizer::update_waiting_groups() {

@@ -15,9 +15,6 @@ class Synchronizer {
 
   /// The latest retention cutoff that a peer reports, or 0.
   [[nodiscard]] int64_t get_peer_retention_cutoff_unix_ms() const;
-  /// True if this store is verified, and every peer was from before this incarnation until then.
-  /// The store then knows every take that was saved on it before, whatever the peers' disks lose.
-  [[nodiscard]] bool have_peers_stayed_verified() const;
   /// By node id, how many of this store's groups have no quorum without that store.
   [[nodiscard]] const std::map<std::string, uint32_t>& get_waiting_group_counts() const {
     return waiting_group_counts_;
@@ -78,6 +75,9 @@ class Synchronizer {
   [[nodiscard]] std::vector<Vote> list_votes(uint32_t group_index, Comparison comparison,
                                              Time earliest_start,
                                              std::optional<uint64_t> epoch = {}) const;
+  /// True if every peer was verified from before the disk's opening until this store's comparison.
+  /// The store then knows every take that was saved on it before, whatever the peers' disks lose.
+  [[nodiscard]] bool have_peers_stayed_verified() const;
   void update_group_trust(uint32_t group_index, Comparison comparison);
   void update_trust();
   void update_waiting_groups();

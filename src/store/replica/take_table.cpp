@@ -231,8 +231,12 @@ pb::TakeState apply_state(DiskTransaction& transaction, const pb::TakeState& sta
   // An erasure that arrived before the manifest has not been applied yet.
   const bool has_new_erasure =
       merged.erased_member_ids_size() > (is_open(stored) ? 0 : stored.erased_member_ids_size());
-  if (!reconcile_blobs(transaction, merged) || has_new_erasure)
-    set_incomplete(transaction, take_id, true);
+  const bool has_all_blobs = reconcile_blobs(transaction, merged);
+  if (!has_all_blobs || has_new_erasure) set_incomplete(transaction, take_id, true);
+  // Until the new manifest arrives, any stored chunk can be a late one that comparisons must copy.
+  if (!has_all_blobs && stored_bytes && stored.manifest_id() != merged.manifest_id() &&
+      !read_sealed_take(transaction, merged))
+    set_mark(transaction, TakeIndex::kUnrevised, take_id, true);
   return merged;
 }
 
