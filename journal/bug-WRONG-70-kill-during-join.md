@@ -23,3 +23,6 @@ Its expected failure is `OutageTest.UploadBeforeTheKilledRunsJoinCommitsShouldDe
 **Outcome.** Keeping the log for a fixed time would only have made it rarer. A listing for a run that the record does not know now first commits a rejection under that run's hash, through the room's log.
 A join before it is then in the record, and one after it is refused for as long as the room remembers rejections: 10 minutes and at least 32, but at most 256 of members. It needs no change in the client.
 Tests: `OutageTest.UploadBeforeTheKilledRunsJoinCommitsDeclaresIt`, `UploadPermissionTest.AJoinThatArrivesAfterItsRunHasListedItsTakesIsRefused`.
+
+A review found the same race for a run that had timed out and was killed during its resumption. A live run lists too, so its listing must cancel nothing: the client now sets `has_instance_ended`,
+and only that cancels a resumption. Test: `UploadPermissionTest.AListingCancelsAResumptionOnlyIfItsRunHasEnded`.

@@ -630,6 +630,28 @@ TEST_F(UploadPermissionTest, AJoinThatArrivesAfterItsRunHasListedItsTakesIsRefus
   EXPECT_EQ(finish_take_after(1s).description().participants_size(), 1);
 }
 
+TEST_F(UploadPermissionTest, AListingCancelsAResumptionOnlyIfItsRunHasEnded) {
+  for (const bool has_instance_ended : {false, true}) {
+    const UploadingMember member = join_room(has_instance_ended ? "bo" : "cy");
+    world.run_for(protocol::kMemberTimeout + 5s);
+    pb::UploadRequest listing;
+    listing.set_take_number(take_id.number);
+    listing.set_lists_undeclared_takes(true);
+    listing.set_has_instance_ended(has_instance_ended);
+    const auto response = world.wait_for(
+        post_request<pb::UploadResponse>(member.upload_token, make_upload_request(listing)));
+    ASSERT_TRUE(response && !response->has_seat());
+    pb::JoinRequest join;
+    join.set_is_resumption(true);
+    join.set_instance_id(member.instance_id);
+    join.set_protocol_version(protocol::kProtocolVersion);
+    const auto grant = world.wait_for(post_request<pb::JoinGrant>(
+        member.ticket, api_client::make_post_request("/v1/member/join", join)));
+    EXPECT_TRUE(has_instance_ended ? grant.has_error(ErrorCode::kPermissionDenied)
+                                   : static_cast<bool>(grant));
+  }
+}
+
 TEST_F(UploadPermissionTest, MissingFramesAreCountedOnceTheTakeIsFinished) {
   world.run_for(5s);
   for (const uint32_t first_index : {10, 40, 100})

@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include <set>
+
 #include "client/spool/memory_storage.h"
 #include "harness/simulator/world.h"
 #include "protocol/capture.h"
@@ -594,6 +596,22 @@ TEST_F(SpoolTest, APowerLossAfterTheLastFrameReportsAnUnknownEndAndNoLoss) {
   EXPECT_EQ(totals.abandoned_count, 0);
   EXPECT_EQ(stem.size(), 107);
   EXPECT_EQ(declaration.version(), 0);
+}
+
+TEST_F(SpoolTest, OnlyTheListingOfAnEndedRunCancelsItsResumption) {
+  std::set<bool> flags;
+  choose_error = [&](const pb::UploadRequest& request) {
+    if (request.lists_undeclared_takes()) flags.insert(request.has_instance_ended());
+    return std::optional<ErrorCode>();
+  };
+  launch_app();
+  spool->open_unknown_takes({kTakeId.room_id, 1}, 99, "token");
+  spool->declare_missed_takes({kTakeId.room_id, 1}, 2, 99, "token");
+  world.run_for(5s);
+  EXPECT_THAT(std::exchange(flags, {}), testing::ElementsAre(false));
+  launch_app();
+  wait_for_uploads();
+  EXPECT_THAT(flags, testing::ElementsAre(true));
 }
 
 TEST_F(SpoolTest, DeclaresUnknownTakesAfterAnOrderlyExitAndAReboot) {

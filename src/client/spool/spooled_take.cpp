@@ -222,6 +222,9 @@ pb::UploadRequest SpooledTake::make_upload(size_t max_frame_count) const {
   pb::UploadRequest request;
   request.set_take_number(checkpoint_.take_number());
   request.set_lists_undeclared_takes(frames_.empty() && checkpoint_.is_for_unknown_takes());
+  // A run that goes on lists only up to an end_take_number.
+  request.set_has_instance_ended(request.lists_undeclared_takes() &&
+                                 checkpoint_.end_take_number() == 0);
   if (frames_.empty() && !request.lists_undeclared_takes()) {
     if (needs_declaration()) {
       *request.mutable_declaration() = checkpoint_.declaration();

@@ -5,7 +5,6 @@
 #include "coordinator/rooms/room_index.h"
 #include "coordinator/timeout.h"
 #include "mixer/commands/former_instances.h"
-#include "protocol/instance_hash.h"
 #include "protocol/take_timeline.h"
 
 namespace cuckoo::coordinator {
@@ -114,7 +113,8 @@ ApiReply UploadApi::receive_upload(ApiRequest request) {
     if (!status) co_return status.error();
   }
   if (upload->lists_undeclared_takes())
-    co_return co_await list_undeclared_takes(*request.upload_claims, upload->take_number());
+    co_return co_await list_undeclared_takes(*request.upload_claims, upload->take_number(),
+                                             upload->has_instance_ended());
   const TakeId take_id{request.upload_claims->room_id(), upload->take_number()};
   Result<UploadPlan> plan = co_await make_plan(*request.upload_claims, *upload);
   while (plan && plan->delay > Duration()) {
@@ -198,16 +198,22 @@ Future<Status> UploadApi::free_seat(pb::UploadClaims claims, uint64_t command_id
   co_return event || protocol::implies_no_seat(event.error()) ? Status() : event.error();
 }
 
-Future<Result<VersionedRecord>> UploadApi::read_record_after_join(pb::UploadClaims claims) {
+Future<Result<VersionedRecord>> UploadApi::read_record_after_join(pb::UploadClaims claims,
+                                                                  bool has_instance_ended) {
+  const auto may_resume = [&](const Result<VersionedRecord>& room) {
+    return room && has_instance_ended &&
+           mixer::may_instance_resume(room->record, claims.user_id(), claims.instance_id());
+  };
   const auto may_join = [&](const Result<VersionedRecord>& room) {
-    return room && mixer::may_instance_join(room->record, claims.user_id(), claims.instance_id());
+    return may_resume(room) ||
+           (room && mixer::may_instance_join(room->record, claims.user_id(), claims.instance_id()));
   };
   Result<VersionedRecord> room = co_await read_room_record(key_value_store_, claims.room_id());
   if (!may_join(room)) co_return std::move(room);
   pb::RoomCommandRequest request = make_member_request(claims);
   request.set_cancels_join(true);
   request.mutable_command()->set_id(
-      protocol::hash_instance(claims.user_id(), claims.instance_id()));
+      mixer::get_cancellation_id(claims.user_id(), claims.instance_id(), may_resume(room)));
   request.mutable_command()->set_kind(pb::COMMAND_SET_READY);
   std::ignore = co_await room_router_.send_command(request);
   room = co_await read_room_record(key_value_store_, claims.room_id());
@@ -215,9 +221,10 @@ Future<Result<VersionedRecord>> UploadApi::read_record_after_join(pb::UploadClai
   co_return Error{ErrorCode::kUnavailable, "a join of the app instance may still commit"};
 }
 
-ApiReply UploadApi::list_undeclared_takes(pb::UploadClaims claims, uint32_t after_number) {
+ApiReply UploadApi::list_undeclared_takes(pb::UploadClaims claims, uint32_t after_number,
+                                          bool has_instance_ended) {
   // The seat is read first: if it is gone, every take that the instance owes has begun.
-  const auto room = co_await read_record_after_join(claims);
+  const auto room = co_await read_record_after_join(claims, has_instance_ended);
   if (!room && !room.has_error(ErrorCode::kNotFound)) co_return room.error();
   pb::UploadResponse response;
   response.set_has_seat(has_instance_seat(room, claims));

@@ -27,9 +27,12 @@ class UploadApi {
                                        const pb::UploadRequest& upload);
   /// Succeeds too if the instance has no seat.
   Future<Status> free_seat(pb::UploadClaims claims, uint64_t command_id);
-  /// Returns the room's record, once no first join of the instance can commit after it.
-  Future<Result<VersionedRecord>> read_record_after_join(pb::UploadClaims claims);
-  ApiReply list_undeclared_takes(pb::UploadClaims claims, uint32_t after_number);
+  /// Returns the room's record, once no first join of the instance can commit after it. With
+  /// `has_instance_ended`, no resumption can either.
+  Future<Result<VersionedRecord>> read_record_after_join(pb::UploadClaims claims,
+                                                         bool has_instance_ended);
+  ApiReply list_undeclared_takes(pb::UploadClaims claims, uint32_t after_number,
+                                 bool has_instance_ended);
   /// Fails with kPermissionDenied if the take is deleted, so that a client can tell it from a take
   /// that may still turn up.
   Future<Result<api::Take>> read_take(TakeId take_id, RangeListing listing);

@@ -228,9 +228,9 @@ Status check_instance(const pb::RoomRecord& record, const std::string& user_id,
   const bool has_ended = has_instance_ended(record, user_id, join.instance_id());
   if (!join.is_resumption() && (has_ended || has_timed_out))
     return make_denial("this app instance has joined before, and has left or been replaced");
-  if (has_timed_out) return {};
-  if (!join.is_resumption() && is_join_cancelled(record, user_id, join.instance_id()))
+  if (is_join_cancelled(record, user_id, join.instance_id(), join.is_resumption()))
     return make_denial("this app instance has ended");
+  if (has_timed_out) return {};
   if (join.is_resumption() && current_id != 0) return make_denial(kReplacedMessage);
   // A run that the record does not list may have lost its seat under an earlier release.
   if (join.is_resumption() && (has_ended || was_unseated_by_command(record, user_id)))

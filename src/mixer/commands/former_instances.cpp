@@ -61,16 +61,28 @@ bool has_instance_ended(const pb::RoomRecord& record, const std::string& user_id
          0;
 }
 
+uint64_t get_cancellation_id(const std::string& user_id, uint64_t instance_id, bool is_resumption) {
+  return protocol::hash_instance(user_id, instance_id) + (is_resumption ? 1 : 0);
+}
+
 bool is_join_cancelled(const pb::RoomRecord& record, const std::string& user_id,
-                       uint64_t instance_id) {
-  return find_rejection(record, protocol::hash_instance(user_id, instance_id), true).has_value();
+                       uint64_t instance_id, bool is_resumption) {
+  return find_rejection(record, get_cancellation_id(user_id, instance_id, is_resumption), true)
+      .has_value();
 }
 
 bool may_instance_join(const pb::RoomRecord& record, const std::string& user_id,
                        uint64_t instance_id) {
   return !record.state().is_closed() && get_current_instance_id(record, user_id) != instance_id &&
          !has_instance_ended(record, user_id, instance_id) &&
-         !is_join_cancelled(record, user_id, instance_id);
+         !is_join_cancelled(record, user_id, instance_id, false);
+}
+
+bool may_instance_resume(const pb::RoomRecord& record, const std::string& user_id,
+                         uint64_t instance_id) {
+  const auto* entry = find_timed_out_instance(record, user_id);
+  return !record.state().is_closed() && entry != nullptr && entry->instance_id() == instance_id &&
+         !is_join_cancelled(record, user_id, instance_id, true);
 }
 
 uint64_t get_current_instance_id(const pb::RoomRecord& record, const std::string& user_id) {
