@@ -47,7 +47,8 @@ class MixRoom {
 
   /// `is_newest` is false for a reordered packet, of which only the frames count.
   void receive_uplink(Time arrival_time, MemberSession& session,
-                      const protocol::UplinkPacket& packet, bool is_newest);
+                      const protocol::UplinkPacket& packet, bool is_newest,
+                      bool adapts_deadline = true);
   void receive_relayed_packet(Time arrival_time, const RelayedPacket& packet);
   /// True if that run of the seat's member has no session, without which its frames are not used.
   [[nodiscard]] bool needs_relay_session(size_t seat_index, uint32_t join_sequence) const;
@@ -115,7 +116,7 @@ class MixRoom {
   void save_frame(Time arrival_time, MemberSession& session, const protocol::UplinkFrame& frame,
                   uint32_t applied_sequence);
   void buffer_frame(Time arrival_time, MemberSession& session, const protocol::UplinkFrame& frame,
-                    Duration lead);
+                    Duration lead, bool adapts_deadline);
   [[nodiscard]] bool has_session(size_t seat_index) const {
     return seats_[seat_index].session && !seats_[seat_index].session->is_revoked;
   }

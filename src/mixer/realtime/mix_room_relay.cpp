@@ -78,9 +78,11 @@ void MixRoom::receive_relayed_uplink(Time arrival_time, size_t seat_index,
   // These are evidence for standbys.
   packet.alarm_time.reset();
   packet.is_alarm_confirmed = false;
+  // A burst of loss also raises an alarm. The frames that it replays are late, but the link is not.
   receive_uplink(arrival_time, session, packet,
                  relayed.is_newest && is_chosen &&
-                     !session.link.has_received_since(arrival_time - kPathSilence));
+                     !session.link.has_received_since(arrival_time - kPathSilence),
+                 relay.cut_packet_count >= kMinCutPacketCount);
 }
 
 void MixRoom::relay_downlink(Time now, MemberSession& session,

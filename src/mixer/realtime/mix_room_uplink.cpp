@@ -34,7 +34,8 @@ bool MixRoom::admit_hello(Time arrival_time, ByteSpan datagram) {
 }
 
 void MixRoom::receive_uplink(Time arrival_time, MemberSession& session,
-                             const protocol::UplinkPacket& packet, bool is_newest) {
+                             const protocol::UplinkPacket& packet, bool is_newest,
+                             bool adapts_deadline) {
   if (packet.epoch > ownership_.get_epoch() &&
       ownership_.needs_member_report(arrival_time, packet.epoch, *view_) &&
       seats_[session.seat_index].epoch_limit.try_consume(arrival_time)) {
@@ -48,7 +49,7 @@ void MixRoom::receive_uplink(Time arrival_time, MemberSession& session,
     if (!view_->seats[session.seat_index].may_sing) break;
     if (frame.stamp.is_recorded() && !frame.is_reduced && ownership_.is_primary())
       save_frame(arrival_time, session, frame, packet.applied_sequence);
-    buffer_frame(arrival_time, session, frame, packet.lead);
+    buffer_frame(arrival_time, session, frame, packet.lead, adapts_deadline);
   }
   if (packet.alarm_time && !ownership_.is_primary())
     relay_uplink(arrival_time, session, packet, is_newest);
@@ -163,7 +164,8 @@ void MixRoom::confirm_saved(MemberSession& session, uint32_t serial) {
 }
 
 void MixRoom::buffer_frame(Time arrival_time, MemberSession& session,
-                           const protocol::UplinkFrame& frame, Duration lead) {
+                           const protocol::UplinkFrame& frame, Duration lead,
+                           bool adapts_deadline) {
   const Duration lateness = ownership_.to_room_time(arrival_time) - get_tick_end(frame.tick);
   MemberSession::LiveFrame& slot = session.live_frames[frame.tick % session.live_frames.size()];
   if (lateness < -kMaxFrameAdvance || slot.tick >= frame.tick) return;
@@ -175,7 +177,7 @@ void MixRoom::buffer_frame(Time arrival_time, MemberSession& session,
   if (frame.tick == next_tick_) awaited_seats_.erase(session.seat_index);
   if (!is_mixing_ || (frame.is_retransmission && lateness + lead > kMaxRepairDelay)) return;
   // A stall of the host delays arrivals and mixes alike, and members already allow for late mixes.
-  if (context_.overload.get_stall(arrival_time) == Duration() &&
+  if (adapts_deadline && context_.overload.get_stall(arrival_time) == Duration() &&
       (!session.is_best_effort || !session.detect_held_frame(lateness + lead)))
     deadline_controller_.record_arrival(session.seat_index, lateness, lead);
   // A repair that misses the deadline replaces a frame that was lost.
