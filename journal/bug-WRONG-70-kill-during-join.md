@@ -26,3 +26,5 @@ Tests: `OutageTest.UploadBeforeTheKilledRunsJoinCommitsDeclaresIt`, `UploadPermi
 
 A review found the same race for a run that had timed out and was killed during its resumption. A live run lists too, so its listing must cancel nothing: the client now sets `has_instance_ended`,
 and only that cancels a resumption. Test: `UploadPermissionTest.AListingCancelsAResumptionOnlyIfItsRunHasEnded`.
+
+**Remainder, by reading.** The library of 3f11dee7 does not send `has_instance_ended`, and 256 rejected commands evict the cancellation of the join.

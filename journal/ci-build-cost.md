@@ -27,3 +27,16 @@ too. `performance-unnecessary-value-param` alone took 19 of the coordinator's 52
   replaced it, and lld in sanitizer builds, where gold warns about hundreds of symbols.
 - The first fuzzer found within a second that fmt 9.1 aborts when it escapes invalid UTF-8.
   `scripts/lint` now rejects that format specifier.
+
+# Parallel stages on 32 cores
+
+A full run took 32 to 38 minutes, with its stages in sequence. Each left most cores idle in its tail, and the process tests ran one at a time.
+
+| Change | Effect |
+|---|---|
+| Builds, linters and simulated tests run in parallel lanes, with half of the jobs each | The lanes fill each other's tails. Builds are niced, so that tests with real threads keep their cores |
+| Each process suite gets a network namespace and 8 cores | That stage takes 256 s (measured once) |
+| ccache hashes paths relative to the checkout | A fresh clone reuses another's objects. It does not help a first run |
+
+The first run with all three took 1,608 s with the new regression suite, while other builds kept the load average near 100 (measured once).
+clang-tidy got a build directory of its own, because sharing that of the sanitizer build would have made it wait for that build.
