@@ -7,6 +7,10 @@ cd "$(dirname "${BASH_SOURCE[0]}")/.."
 memory_job_limit=$(awk '/^MemTotal/ { print int($2 / 1572864) + 1 }' /proc/meminfo)
 job_count=${CUCKOO_JOBS:-$(($(nproc) < memory_job_limit ? $(nproc) : memory_job_limit))}
 
+# Keeps toolchains and libraries that all checkouts share.
+# shellcheck disable=SC2034 # The scripts use it.
+cache_root=${CUCKOO_CACHE:-${XDG_CACHE_HOME:-$HOME/.cache}/cuckoo}
+
 print_step() {
   printf '\n== %s (at %d s)\n' "$1" "$SECONDS"
 }
@@ -22,4 +26,17 @@ build_preset() {
 # extract_commands PAGE PATTERN: prints the code blocks of docs/PAGE.md that match PATTERN.
 extract_commands() {
   awk -v RS='```[a-z]*\n' -v pattern="$2" 'NR % 2 == 0 && $0 ~ pattern' "docs/$1.md" | grep .
+}
+
+# download_debian_sources PACKAGE...: unpacks them in the current directory. Uses its own package
+# lists, so the system needs no deb-src entry.
+download_debian_sources() {
+  mkdir -p apt/lists/partial
+  # shellcheck disable=SC2016 # The variables are apt's.
+  apt-get indextargets --format 'deb-src $(REPO_URI) $(RELEASE) main' \
+    'Identifier: Packages' 'Origin: Debian' 'Component: main' | sort -u >apt/sources.list
+  local apt_options=(-qq -o "Dir::Etc::SourceList=$PWD/apt/sources.list" -o APT::Sandbox::User=root
+    -o Dir::Etc::SourceParts=/dev/null -o "Dir::State::Lists=$PWD/apt/lists" -o "Dir::Cache=$PWD/apt")
+  apt-get "${apt_options[@]}" update
+  apt-get "${apt_options[@]}" source "$@"
 }

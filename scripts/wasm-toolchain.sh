@@ -4,7 +4,7 @@
 # WebAssembly, once per machine. The libraries are the sources of the installed Debian packages, so
 # the generated code of the system's protoc matches.
 
-cache_directory=${CUCKOO_CACHE:-${XDG_CACHE_HOME:-$HOME/.cache}/cuckoo}/browser
+cache_directory=$cache_root/browser
 emscripten_directory=$cache_directory/emscripten-4.0.9
 # The binaryen 117 that conda-forge installs with Emscripten rejects Emscripten's own options.
 binaryen_directory=$cache_directory/binaryen-121
@@ -27,18 +27,6 @@ install_conda_package() {
   rm -rf "$1"
   micromamba create --yes --quiet --prefix "$1" --override-channels --channel conda-forge "$2"
   touch "$1/.complete"
-}
-
-# Uses its own package lists, so the system needs no deb-src entry.
-download_library_sources() {
-  mkdir -p apt/lists/partial
-  # shellcheck disable=SC2016 # The variables are apt's.
-  apt-get indextargets --format 'deb-src $(REPO_URI) $(RELEASE) main' \
-    'Identifier: Packages' 'Origin: Debian' 'Component: main' | sort -u >apt/sources.list
-  local apt_options=(-qq -o "Dir::Etc::SourceList=$PWD/apt/sources.list" -o APT::Sandbox::User=root
-    -o Dir::Etc::SourceParts=/dev/null -o "Dir::State::Lists=$PWD/apt/lists" -o "Dir::Cache=$PWD/apt")
-  apt-get "${apt_options[@]}" update
-  apt-get "${apt_options[@]}" source opus nettle protobuf
 }
 
 # build_autoconf_library SOURCE_DIRECTORY MAKE_TARGETS CONFIGURE_OPTION...
@@ -64,7 +52,7 @@ build_wasm_libraries() (
   rm -rf "$wasm_sysroot"
   mkdir -p "$wasm_sysroot"/{include,lib,work}
   cd "$wasm_sysroot/work"
-  download_library_sources >download.log
+  download_debian_sources opus nettle protobuf >download.log
   local process_ids=() process_id
   build_autoconf_library opus-*/ install --disable-doc --disable-extra-programs \
     --disable-intrinsics --disable-rtcd --disable-stack-protector &>opus.log &
