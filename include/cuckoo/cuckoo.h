@@ -218,6 +218,15 @@ typedef struct CuckooStatus {
 
 void cuckoo_get_status(CuckooClient* client, CuckooStatus* status);
 
+typedef struct CuckooLevel {
+  char user_id[CUCKOO_MAX_TEXT_BYTES + 1];
+  float level_db; /* Of the voice as the mixer receives it, from -127 (silent) to 0 (full scale). */
+} CuckooLevel;
+
+/* Writes each member's level, for meters, and returns their count. The first call asks the mixer
+ * for levels, 25 times a second and 1.6 kbit/s. Returns 0 while none arrives. */
+size_t cuckoo_get_levels(CuckooClient* client, CuckooLevel levels[8]);
+
 typedef struct CuckooDeviceStatus {
   /* The duration of all processed samples, minus the time since the first callback. It is exact to
    * one block. A fast device raises it; a slow one, missed callbacks and stops lower it. */

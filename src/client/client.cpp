@@ -19,6 +19,7 @@ constexpr Duration kMaxLeadGrowthPerFrame = 400us;
 constexpr Duration kMaxMidSongLeadMargin = 10ms;
 /// The shortest notice of a command covers a lower device latency on every supported link.
 constexpr Duration kMinUncoveredDeviceLatency = 200ms;
+constexpr Duration kLevelTimeout = 300ms;
 
 }  // namespace
 
@@ -117,6 +118,17 @@ void Client::on_mix_frame(const session::MixFrame& frame) {
   }
   sink_(frame, now);
   observer_.on_mix_frame(frame);
+}
+
+void Client::on_seat_levels(const std::array<uint8_t, kMaxSeats>& levels) {
+  seat_levels_ = levels;
+  seat_levels_expiry_ = scheduler_.now() + kLevelTimeout;
+  observer_.on_seat_levels(levels);
+}
+
+std::optional<std::array<uint8_t, kMaxSeats>> Client::get_seat_levels() const {
+  if (scheduler_.now() > seat_levels_expiry_) return std::nullopt;
+  return seat_levels_;
 }
 
 void Client::on_ended(const Status& status) {

@@ -35,6 +35,8 @@ class Client final : private session::SessionObserver {
   void submit_frame(const CaptureReport& frame);
   /// Of Session::declare_unplayed_frame(), over all takes.
   [[nodiscard]] uint64_t get_unplayed_frame_count() const { return unplayed_frame_count_; }
+  /// As SessionObserver::on_seat_levels(). nullopt if none has arrived in the last 300 ms.
+  [[nodiscard]] std::optional<std::array<uint8_t, kMaxSeats>> get_seat_levels() const;
   /// Reports that the sound card runs at `rate_hz`, which steering cannot follow.
   void report_wrong_sample_rate(double rate_hz);
   /// Adds what sending and receiving the next frame will touch.
@@ -48,9 +50,7 @@ class Client final : private session::SessionObserver {
   }
   void on_clock_sample(const session::ClockSample& sample) override;
   void on_mix_frame(const session::MixFrame& frame) override;
-  void on_seat_levels(const std::array<uint8_t, kMaxSeats>& levels) override {
-    observer_.on_seat_levels(levels);
-  }
+  void on_seat_levels(const std::array<uint8_t, kMaxSeats>& levels) override;
   void on_frame_sending(Tick tick, uint32_t mixer_id) override {
     observer_.on_frame_sending(tick, mixer_id);
   }
@@ -83,6 +83,8 @@ class Client final : private session::SessionObserver {
   song_clock::DelayEstimator downlink_;
   std::shared_ptr<session::Session> session_;
   Status device_status_;
+  std::array<uint8_t, kMaxSeats> seat_levels_{};
+  Time seat_levels_expiry_ = Time::min();
   uint64_t unplayed_frame_count_ = 0;
 };
 

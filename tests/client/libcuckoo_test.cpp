@@ -86,6 +86,23 @@ TEST_F(RealProcessLibraryTest, FollowsCommandsAndSavesNothingWhileMuted) {
   EXPECT_EQ(get_status().abandoned_frame_count, 0);
 }
 
+TEST_F(RealProcessLibraryTest, LevelsFollowTheMicrophone) {
+  start_client(create_ticket("ana"));
+  std::array<CuckooLevel, 8> levels{};
+  EXPECT_EQ(cuckoo_get_levels(client, levels.data()), 0);
+  const auto wait_for_level = [&](float min_db, float max_db) {
+    return wait_until([&] {
+      return cuckoo_get_levels(client, levels.data()) == 1 && levels[0].level_db >= min_db &&
+             levels[0].level_db <= max_db;
+    });
+  };
+  // One sample of 0.5 in 480 is -33 dB.
+  ASSERT_TRUE(wait_for_level(-45, -20));
+  EXPECT_STREQ(levels[0].user_id, "ana");
+  cuckoo_set_muted(client, true);
+  EXPECT_TRUE(wait_for_level(-127, -90));
+}
+
 TEST_F(RealProcessLibraryTest, ReportsTheSlipOfADeviceThatRunsAhead) {
   ASSERT_NO_FATAL_FAILURE(create_client(create_ticket("ana")));
   const auto start_time = std::chrono::steady_clock::now();

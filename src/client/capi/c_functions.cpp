@@ -253,6 +253,12 @@ void cuckoo_get_status(CuckooClient* client, CuckooStatus* status) {
   *status = client->get_status();
 }
 
+size_t cuckoo_get_levels(CuckooClient* client, CuckooLevel* levels) {
+  const std::vector<CuckooLevel> member_levels = client->get_levels();
+  std::ranges::copy(member_levels, levels);
+  return member_levels.size();
+}
+
 void cuckoo_get_device_status(CuckooClient* client, CuckooDeviceStatus* status) {
   *status = client->get_device_status();
 }

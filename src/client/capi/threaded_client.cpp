@@ -90,23 +90,41 @@ Status ThreadedClient::send_command(const pb::Command& command) {
   return future.get();
 }
 
-CuckooStatus ThreadedClient::get_status() {
-  const auto status = std::make_shared<std::promise<CuckooStatus>>();
-  std::future<CuckooStatus> future = status->get_future();
-  loop_.post_callback([this, status] {
-    audio_path_.exchange_with(*client_, loop_.now());
-    status->set_value(events_.make_status(client_->get_session(), spool_->get_status(),
-                                          audio_path_.get_audio_report(), loop_.now()));
-  });
+template <typename Function>
+auto ThreadedClient::call_on_network_thread(Function function) {
+  const auto task = std::make_shared<std::packaged_task<decltype(function())()>>(function);
+  auto future = task->get_future();
+  loop_.post_callback([task] { (*task)(); });
   return future.get();
 }
 
+CuckooStatus ThreadedClient::get_status() {
+  return call_on_network_thread([this] {
+    audio_path_.exchange_with(*client_, loop_.now());
+    return events_.make_status(client_->get_session(), spool_->get_status(),
+                               audio_path_.get_audio_report(), loop_.now());
+  });
+}
+
+std::vector<CuckooLevel> ThreadedClient::get_levels() {
+  return call_on_network_thread([this] {
+    client_->get_session().request_levels();
+    std::vector<CuckooLevel> levels;
+    const auto seat_levels = client_->get_seat_levels();
+    if (!seat_levels) return levels;
+    for (const pb::Member& member : client_->get_session().get_room_state().members()) {
+      if (levels.size() == kMaxSeats || member.seat_index() >= kMaxSeats) break;
+      levels.push_back({.level_db = -static_cast<float>((*seat_levels)[member.seat_index()])});
+      member.user_id().copy(levels.back().user_id, CUCKOO_MAX_TEXT_BYTES);
+    }
+    return levels;
+  });
+}
+
 CuckooDeviceStatus ThreadedClient::get_device_status() {
-  const auto count = std::make_shared<std::promise<uint64_t>>();
-  std::future<uint64_t> future = count->get_future();
-  loop_.post_callback([this, count] { count->set_value(client_->get_unplayed_frame_count()); });
   return {.slip_ms = to_milliseconds(audio_path_.get_device_slip()),
-          .unplayed_frame_count = future.get()};
+          .unplayed_frame_count =
+              call_on_network_thread([this] { return client_->get_unplayed_frame_count(); })};
 }
 
 void ThreadedClient::set_data_saver(bool is_enabled) {

@@ -23,6 +23,7 @@ class ThreadedClient {
   void leave_room();
   Status send_command(const pb::Command& command);
   CuckooStatus get_status();
+  std::vector<CuckooLevel> get_levels();
   CuckooDeviceStatus get_device_status();
   [[nodiscard]] const char* get_transport_name() const { return transport_name_; }
   void set_data_saver(bool is_enabled);
@@ -46,6 +47,9 @@ class ThreadedClient {
 
   void process_block(client::DeviceLatency latency, std::span<const float> input,
                      std::span<float> output);
+  /// Runs `function` on the network thread, and waits for its result.
+  template <typename Function>
+  auto call_on_network_thread(Function function);
   void submit_captured_frames();
   /// Tells the audio thread of changes that no datagram causes, such as the session's end.
   void exchange_periodically();

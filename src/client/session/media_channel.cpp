@@ -465,7 +465,6 @@ void MediaChannel::send_packet(Time now, MixerLink& link, const PacketContent& c
       .is_alarm_confirmed = alarm_time_ && link.get_acknowledged_send_time() >= alarm_start_ &&
                             !is_probing(now, link),
       .rejoins_on_request = true,
-      .requests_levels = options_.requests_levels,
       .epoch = highest_epoch_,
       .primary_health_rank = get_primary_status().health_rank,
       .applied_sequence = state_.sequence(),

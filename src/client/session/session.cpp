@@ -98,6 +98,7 @@ class RoomSession final : public Session, public std::enable_shared_from_this<Ro
     return true;
   }
 
+  void request_levels() override { media_.get_traffic().request_levels(); }
   void set_audio_report(const AudioReport& report) override { media_.set_audio_report(report); }
   void set_data_saver(bool is_enabled) override { media_.get_traffic().set_data_saver(is_enabled); }
   void set_timing_unverified(bool is_unverified) override {

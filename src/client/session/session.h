@@ -146,6 +146,8 @@ class Session {
   /// The size of the CapturedFrame::reduced_payload that the uplink needs now; 0 for none.
   [[nodiscard]] virtual size_t get_reduced_payload_bytes() const = 0;
   virtual void set_audio_report(const AudioReport& report) = 0;
+  /// Sets SessionOptions::requests_levels.
+  virtual void request_levels() = 0;
   /// Replaces SessionOptions::saves_data.
   virtual void set_data_saver(bool is_enabled) = 0;
   /// While set, each take that gets a frame records that this voice may be off the beat.

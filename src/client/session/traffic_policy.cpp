@@ -49,7 +49,8 @@ TrafficPolicy::TrafficPolicy(const SessionOptions& options)
       downlink_(make_controller(kDownlinkOverheadBytes)),
       uplink_repeats_(options.uplink_repair),
       downlink_repeats_(options.downlink_repair),
-      saves_data_(options.saves_data) {}
+      saves_data_(options.saves_data),
+      requests_levels_(options.requests_levels) {}
 
 void TrafficPolicy::record_reception(Time now, const MixerLink::Reception& reception,
                                      bool is_from_primary) {
@@ -140,6 +141,7 @@ size_t TrafficPolicy::get_backlog_budget(Time now, const protocol::UplinkPacket&
 void TrafficPolicy::write_requests(Time now, protocol::UplinkPacket& packet) {
   packet.requests_repeats =
       downlink_repeats_.is_repeating(now) && !is_delayed(now) && allows_repeats();
+  packet.requests_levels = requests_levels_;
   packet.is_best_effort = uplink_.get_rate_limit() || is_delayed(now);
   if (const std::optional<double> rate = downlink_.get_rate_limit()) {
     packet.mix_byte_limit =

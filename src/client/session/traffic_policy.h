@@ -17,6 +17,7 @@ class TrafficPolicy {
   void record_uplink_loss(Time now);
   void record_downlink_loss(Time now);
   void set_data_saver(bool is_enabled) { saves_data_ = is_enabled; }
+  void request_levels() { requests_levels_ = true; }
   /// A transport that retransmits has no use for repeats.
   void set_reliable_transport(bool is_reliable) { is_transport_reliable_ = is_reliable; }
 
@@ -59,6 +60,7 @@ class TrafficPolicy {
   RepeatPolicy uplink_repeats_;
   RepeatPolicy downlink_repeats_;
   bool saves_data_;
+  bool requests_levels_;
   bool is_transport_reliable_ = false;
   /// The bytes that the uplink's rate limit allowed at `credit_time_`.
   double credit_ = 0;
