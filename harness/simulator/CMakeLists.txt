@@ -1,1 +1,1 @@
-cuckoo_add_module(simulator DEPENDS cuckoo_cluster cuckoo_emulation_link)
+cuckoo_add_module(simulator DEPENDS cuckoo_cluster cuckoo_emulation_link cuckoo_objects)

@@ -5,6 +5,7 @@
 #include "base/http/http.h"
 #include "base/metrics.h"
 #include "cluster/node_directory.h"
+#include "objects/object_store.h"
 #include "protocol/crypto.h"
 
 namespace cuckoo::coordinator {
@@ -31,6 +32,8 @@ struct CoordinatorOptions {
   RenderWorkers render_workers;
   /// How long after the stop of a song without a length a singer's frames are accepted.
   Duration max_overrun = 1h;
+  /// Null if the cluster has none. Must outlive the coordinator.
+  objects::ObjectStore* object_store = nullptr;
 };
 
 /// Serves the HTTP API and recovers rooms that lost all their mixers. It keeps only caches, so any

@@ -6,6 +6,7 @@
 #include "client/api_client/control_channel.h"
 #include "coordinator/coordinator.h"
 #include "coordinator/test_mixer.h"
+#include "harness/simulator/bucket.h"
 
 namespace cuckoo::coordinator {
 
@@ -13,18 +14,22 @@ inline const std::string kTestApiKey = "test-api-key";
 
 struct TestCoordinator : TestNode {
   TestCoordinator(simulator::Simulation& simulation, const std::string& node_id,
-                  RenderWorkers render_workers = {})
+                  RenderWorkers render_workers = {}, simulator::Bucket* bucket = nullptr)
       : TestNode(simulation, node_id, pb::NODE_ROLE_COORDINATOR),
+        object_store(bucket ? std::make_unique<simulator::BucketClient>(*bucket, node.process)
+                            : nullptr),
         service(create_coordinator(node.get_environment(), directory,
                                    {.cluster_secret = {1},
                                     .api_keys = {"old-key", kTestApiKey},
-                                    .render_workers = std::move(render_workers)})) {}
+                                    .render_workers = std::move(render_workers),
+                                    .object_store = object_store.get()})) {}
   ~TestCoordinator() { node.process.kill(); }
 
   Future<Result<http::Response>> serve_request(http::Request request) {
     co_return co_await service->handle_request(std::move(request));
   }
 
+  std::unique_ptr<objects::ObjectStore> object_store;
   std::unique_ptr<Coordinator> service;
 };
 
@@ -50,7 +55,8 @@ class ClusterTest : public testing::Test, public http::Client {
 
   void restart_coordinator(const std::string& origin) {
     coordinators.erase(origin);
-    coordinators[origin] = std::make_unique<TestCoordinator>(simulation, origin);
+    coordinators[origin] =
+        std::make_unique<TestCoordinator>(simulation, origin, RenderWorkers(), &bucket);
   }
 
   /// Restarts each of `origins` as soon as the previous one is ready.
@@ -108,6 +114,7 @@ class ClusterTest : public testing::Test, public http::Client {
 
   simulator::Simulation simulation;
   simulator::World& world = simulation.world;
+  simulator::Bucket bucket{simulation.network};
   const std::vector<std::string> origins = {"coordinator-0", "coordinator-1", "coordinator-2"};
   std::map<std::string, std::unique_ptr<TestCoordinator>> coordinators;
   std::map<std::string, std::unique_ptr<TestMixer>> mixers;

@@ -1,1 +1,1 @@
-cuckoo_add_module(config DEPENDS cuckoo_platform PkgConfig::tomlplusplus)
+cuckoo_add_module(config DEPENDS cuckoo_object_backends cuckoo_platform PkgConfig::tomlplusplus)

@@ -87,6 +87,8 @@ std::vector<Setting> bind_role_settings(NodeConfig& config) {
        "900"},
       {"allowed_origins", &config.allowed_origins,
        "Origins whose pages may call the API, such as https://app.example.com, or *"},
+      {"objects_dir", &config.objects_dir,
+       "Directory that all coordinators share as their object store"},
   };
 }
 

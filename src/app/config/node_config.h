@@ -58,6 +58,7 @@ struct NodeConfig {
   bool behind_tls_proxy = false;
   uint32_t max_overrun_s = 3600;
   std::vector<std::string> allowed_origins;
+  std::filesystem::path objects_dir;
 };
 
 /// Returns the settings that config.role has. Each is both a TOML key and a flag.

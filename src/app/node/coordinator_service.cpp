@@ -1,4 +1,5 @@
 #include "app/config/addresses.h"
+#include "app/config/object_store.h"
 #include "app/config/secret_file.h"
 #include "app/node/browser_api.h"
 #include "app/node/render_threads.h"
@@ -50,6 +51,10 @@ class CoordinatorService final : public Service {
     // A mixer saves a connected singer's frames for that long after the stop.
     if (options.max_overrun < 15min)
       return config::make_setting_error("max_overrun_s", "must be at least 900");
+    auto object_store = config::open_object_store(loop, context.config);
+    if (!object_store) return object_store.error();
+    object_store_ = std::move(*object_store);
+    options.object_store = object_store_.get();
     const size_t worker_count = std::clamp<size_t>(platform::get_allowed_cores().size(), 2, 8);
     options.render_workers = render_threads_.emplace(loop, worker_count).get_workers();
     coordinator_ =
@@ -66,6 +71,7 @@ class CoordinatorService final : public Service {
 
  private:
   std::optional<RenderThreads> render_threads_;
+  std::unique_ptr<objects::ObjectStore> object_store_;
   std::unique_ptr<coordinator::Coordinator> coordinator_;
   std::unique_ptr<platform::Listener> server_;
 };

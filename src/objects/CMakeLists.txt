@@ -1,0 +1,1 @@
+cuckoo_add_module(objects DEPENDS cuckoo_base)

@@ -1,0 +1,2 @@
+cuckoo_add_module(object_backends DEPENDS cuckoo_objects cuckoo_platform
+  TEST_DEPENDS cuckoo_simulator)
