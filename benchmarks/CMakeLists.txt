@@ -20,3 +20,4 @@ target_link_libraries(event_feed_benchmark PRIVATE CLI11::CLI11 cuckoo_coordinat
 
 add_executable(browser_relay_benchmark browser_relay_benchmark.cpp)
 target_link_libraries(browser_relay_benchmark PRIVATE cuckoo_browser_relay)
+add_dependencies(browser_relay_benchmark cuckoo)

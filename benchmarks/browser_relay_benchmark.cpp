@@ -1,16 +1,16 @@
-// Measures the relay thread's CPU time per member and tick, for each transport. Members send one
+// Measures the relay's CPU time per member and tick, for each transport. Members send one
 // frame per tick, spread over the tick, and a stand-in for the mix thread answers each 10 ms later.
 // Usage: browser_relay_benchmark [MEMBER_COUNT]
 
 #include <fmt/core.h>
-#include <openssl/ssl.h>
+#include <openssl/pem.h>
 
 #include <boost/asio/io_context.hpp>
 #include <boost/asio/ip/udp.hpp>
 #include <future>
 
 #include "base/frame.h"
-#include "platform/browser/browser_relay.h"
+#include "platform/browser/relay_supervisor.h"
 #include "platform/browser/test_webtransport_client.h"
 #include "platform/client_sockets.h"
 #include "platform/files.h"
@@ -18,6 +18,7 @@
 #include "platform/server/certificate.h"
 #include "platform/server/scheduling.h"
 #include "platform/server/tunnel_relay.h"
+#include "protocol/crypto.h"
 #include "protocol/packet_type.h"
 
 namespace cuckoo::platform {
@@ -121,15 +122,22 @@ Detached send_frames(EventLoop& loop, FrameSender send_frame, Time time) {
   }
 }
 
-TlsContext create_self_signed_context() {
+/// Returns a private file with a self-signed certificate and its key.
+std::filesystem::path write_identity_file() {
   const Identity identity = create_identity("benchmark", nullptr, {});
-  TlsContext context = create_empty_tls_context();
-  CUCKOO_CHECK(SSL_CTX_use_cert_and_key(context.get(), identity.certificate.get(),
-                                        identity.key.get(), nullptr, 1) == 1);
-  return context;
+  const std::shared_ptr<BIO> text(BIO_new(BIO_s_mem()), BIO_free);
+  PEM_write_bio_X509(text.get(), identity.certificate.get());
+  PEM_write_bio_PrivateKey(text.get(), identity.key.get(), nullptr, nullptr, 0, nullptr, nullptr);
+  char* bytes = nullptr;
+  const size_t size = BIO_get_mem_data(text.get(), &bytes);
+  auto path = std::filesystem::temp_directory_path() / fmt::format("cuckoo-{}.pem", getpid());
+  CUCKOO_CHECK(write_private_file(path, {bytes, size}));
+  return path;
 }
 
-void measure_transport(std::string_view name, decltype(connect_tunnel) connect, int member_count) {
+/// Without a transport in `settings`, measures the tunnel.
+void measure_transport(std::string_view name, decltype(connect_tunnel) connect,
+                       pb::RelaySettings settings, int member_count) {
   constexpr Duration kMeasuredDuration = 5s;
   EventLoop loop;
   BoundSocket mix_thread(loop, [&](const SocketAddress& source, ByteSpan /*datagram*/) {
@@ -137,26 +145,37 @@ void measure_transport(std::string_view name, decltype(connect_tunnel) connect, 
                         [&, source] { mix_thread.send_packet(source, as_byte_span(kFrame)); });
   });
   TunnelRelay tunnels;
-  BrowserRelay browsers(tunnels.get_loop(), {{kThreadPort, mix_thread.get_address()}}, {});
-  const SocketAddress server = connect == connect_tunnel
-                                   ? *tunnels.listen(kAnyPort)
-                                   : *browsers.listen(kAnyPort, create_self_signed_context());
+  SocketAddress server = *tunnels.listen(kAnyPort);
   tunnels.start({{kThreadPort, mix_thread.get_address()}});
+  std::unique_ptr<RelaySupervisor> relay;
+  if (connect != connect_tunnel) {
+    std::vector<FileDescriptor> sockets;
+    sockets.push_back(std::move(*bind_socket(
+        settings.has_websocket() ? IpProtocol::kTcp : IpProtocol::kUdp, kAnyPort, false)));
+    server = get_bound_address(sockets.front().get());
+    (*settings.mutable_thread_addresses())[kThreadPort] =
+        format_socket_address(mix_thread.get_address());
+    settings.set_log_format("text");
+    relay = std::move(*RelaySupervisor::start(
+        {get_program_path().parent_path() / "cuckoo", "relay"}, settings, std::move(sockets)));
+  }
   for (int index = 0; index < member_count; ++index) {
     // This rate is below the relay's limit on handshakes.
     loop.run_until_ready(loop.sleep_for(kFrameDuration + kFrameDuration / member_count));
     send_frames(loop, connect(loop, server), loop.now());
   }
-  const auto read_counters = [&] {
+  const auto read_counters = [&]() -> std::pair<Duration, uint64_t> {
+    if (relay) {
+      return {measure_process_usage(relay->get_pid()).cpu_time,
+              relay->get_counters().downlink_datagram_count};
+    }
     std::promise<Duration> cpu_time;
     tunnels.get_loop().post_callback([&] { cpu_time.set_value(read_cpu_time()); });
-    return std::pair(cpu_time.get_future().get(), tunnels.get_downlink_datagram_count() +
-                                                      browsers.get_downlink_datagram_count());
+    return {cpu_time.get_future().get(), tunnels.get_downlink_datagram_count()};
   };
   const auto [start_time, start_count] = read_counters();
   loop.run_until_ready(loop.sleep_for(kMeasuredDuration));
   const auto [end_time, end_count] = read_counters();
-  tunnels.stop();
   const auto mix_count = static_cast<double>(end_count - start_count);
   fmt::print("{}: {:.1f} us per mix, {:.0f} members\n", name,
              to_seconds(end_time - start_time) * 1e6 / mix_count,
@@ -170,7 +189,15 @@ int main(int argument_count, char** arguments) {
   using namespace cuckoo::platform;
   const int member_count = argument_count > 1 ? std::stoi(arguments[1]) : 200;
   raise_open_file_limit();
-  measure_transport("tunnel", connect_tunnel, member_count);
-  measure_transport("webtransport", connect_webtransport, member_count);
-  measure_transport("websocket", connect_websocket, member_count);
+  cuckoo::pb::RelaySettings settings;
+  measure_transport("tunnel", connect_tunnel, settings, member_count);
+  const std::string key(sizeof(cuckoo::protocol::Key), 'k');
+  settings.mutable_webtransport()->set_certificate_seed(key);
+  settings.mutable_webtransport()->set_reset_secret(key);
+  measure_transport("webtransport", connect_webtransport, settings, member_count);
+  const std::filesystem::path identity_file = write_identity_file();
+  settings.mutable_websocket()->set_certificate_file(identity_file);
+  settings.mutable_websocket()->set_key_file(identity_file);
+  measure_transport("websocket", connect_websocket, settings, member_count);
+  std::filesystem::remove(identity_file);
 }

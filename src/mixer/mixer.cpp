@@ -120,7 +120,7 @@ class MixerNode final : public Mixer, private store::CaptureAuthority {
       planner_.set_tunnel_seats(compute_relay_seat_count(
           {.tunnel_count = count_members(options_.count_tunnel_datagrams() - tunnel_count),
            .browser_count = count_members(options_.count_browser_datagrams() - browser_count)},
-          options_.thread_seat_limit));
+          options_.thread_seat_limit, options_.core_share));
     }
   }
 

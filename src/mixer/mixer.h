@@ -44,6 +44,8 @@ struct MixerOptions {
   std::function<uint64_t()> count_browser_datagrams = [] { return 0; };
   /// Seats that one mix thread can serve on time, failover reserve included.
   uint32_t thread_seat_limit = 0;
+  /// The part of a core in which a thread serves that many.
+  double core_share = 1;
   /// Builds each thread's engine, given its channel capacity.
   std::function<std::unique_ptr<engine::MixEngine>(size_t)> create_engine;
   song_clock::DeadlineOptions deadline;

@@ -25,6 +25,8 @@ class FileDescriptor {
   ~FileDescriptor();
 
   [[nodiscard]] int get() const { return descriptor_; }
+  /// The caller must close the result.
+  [[nodiscard]] int release() { return std::exchange(descriptor_, -1); }
   explicit operator bool() const { return descriptor_ >= 0; }
 
  private:

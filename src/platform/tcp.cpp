@@ -6,7 +6,6 @@
 
 #include <boost/asio/io_context.hpp>
 #include <boost/asio/ip/tcp.hpp>
-#include <boost/asio/ip/v6_only.hpp>
 #include <boost/asio/post.hpp>
 #include <boost/asio/write.hpp>
 
@@ -366,24 +365,20 @@ Future<Result<StreamPointer>> connect_to_any(EventLoop& loop, std::vector<Socket
   return std::make_shared<ConnectionRace>(loop, std::move(addresses), deadline)->run();
 }
 
+std::unique_ptr<Listener> accept_tcp(EventLoop& loop, int socket, TlsContext tls,
+                                     StreamHandler handler) {
+  const auto acceptor = std::make_shared<Acceptor>(loop, std::move(tls), std::move(handler));
+  acceptor->socket.assign(get_bound_address(socket).is_ipv4() ? tcp::v4() : tcp::v6(), socket);
+  acceptor->accept_next();
+  return std::make_unique<TcpListener>(acceptor);
+}
+
 Result<std::unique_ptr<Listener>> listen_tcp(EventLoop& loop, const SocketAddress& address,
                                              TlsContext tls, StreamHandler handler,
                                              bool is_ipv6_only) {
-  const auto acceptor = std::make_shared<Acceptor>(loop, std::move(tls), std::move(handler));
-  try {
-    const auto endpoint = to_endpoint<tcp::endpoint>(address);
-    acceptor->socket.open(endpoint.protocol());
-    acceptor->socket.set_option(tcp::acceptor::reuse_address(true));
-    if (is_ipv6_only) acceptor->socket.set_option(asio::ip::v6_only(true));
-    acceptor->socket.bind(endpoint);
-    acceptor->socket.listen();
-  } catch (const boost::system::system_error& error) {
-    return Error{ErrorCode::kUnavailable,
-                 fmt::format("cannot listen on TCP {}: {}", format_socket_address(address),
-                             error.code().message())};
-  }
-  acceptor->accept_next();
-  return std::unique_ptr<Listener>(std::make_unique<TcpListener>(acceptor));
+  Result<FileDescriptor> socket = bind_socket(IpProtocol::kTcp, address, is_ipv6_only);
+  if (!socket) return socket.error();
+  return accept_tcp(loop, socket->release(), std::move(tls), std::move(handler));
 }
 
 }  // namespace cuckoo::platform

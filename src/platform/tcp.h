@@ -1,6 +1,6 @@
 #pragma once
 
-#include "base/datagram.h"
+#include "platform/bound_socket.h"
 #include "platform/event_loop.h"
 #include "platform/stream.h"
 
@@ -27,8 +27,12 @@ class Listener {
 
 using StreamHandler = std::function<void(StreamPointer)>;
 
-/// Calls `handler` for each connection, after its handshake unless `tls` is null. Port 0 selects a
-/// free port. Unless `is_ipv6_only`, [::] accepts IPv4 too where the system does that.
+/// Calls `handler` for each connection of a listening `socket`, after its handshake unless `tls` is
+/// null. The listener closes `socket`.
+std::unique_ptr<Listener> accept_tcp(EventLoop& loop, int socket, TlsContext tls,
+                                     StreamHandler handler);
+
+/// Combines bind_socket() and accept_tcp().
 Result<std::unique_ptr<Listener>> listen_tcp(EventLoop& loop, const SocketAddress& address,
                                              TlsContext tls, StreamHandler handler,
                                              bool is_ipv6_only = false);

@@ -78,18 +78,20 @@ export class BrowserFixture {
   projectDirectory = `${this.cluster.directory}/app`;
   #pageErrors = [];
 
-  static async start(testContext) {
+  static async start(testContext, { browserArguments = [] } = {}) {
     const interfaces = fs.readFileSync("/proc/net/dev", "utf8");
     assert.doesNotMatch(interfaces, /^ *(eth|en|wl)/m, "run this with scripts/test-browser");
     const fixture = new BrowserFixture();
     testContext.after(() => fixture.#stop());
     await Promise.all([fixture.cluster.start(), createProject(fixture.projectDirectory)]);
     fixture.server = await serveDirectory(fixture.projectDirectory);
+    fixture.pageOrigin = `http://localhost:${fixture.server.address().port}`;
     fixture.browser = await chromium.launch({
       executablePath: (await runProgram("which", ["chromium"])).stdout.trim(),
       args: [
         ...["--disable-gpu", "--no-proxy-server", "--autoplay-policy=no-user-gesture-required"],
         "--use-fake-device-for-media-stream",
+        ...browserArguments,
       ],
     });
     const clientConfig = fs.readFileSync(`${fixture.cluster.directory}/data/client.toml`, "utf8");
@@ -107,7 +109,7 @@ export class BrowserFixture {
     const page = await profile.newPage();
     page.on("pageerror", (error) => this.#pageErrors.push(error));
     page.on("console", (message) => console.log(`page: ${message.text()}`));
-    await page.goto(`http://localhost:${this.server.address().port}/index.html${query}`);
+    await page.goto(`${this.pageOrigin}/index.html${query}`);
     return new Tab(page);
   }
 
@@ -147,10 +149,7 @@ export class BrowserFixture {
 
   /** Drops `percent` of the packets to and from the mixers' browser_port, for each protocol. */
   async setPacketLoss(percentByProtocol) {
-    const ports = MIXER_IDS.map((id) => {
-      const text = fs.readFileSync(`${this.cluster.directory}/data/${id}/node.toml`, "utf8");
-      return text.match(/^browser_port = (\d+)$/m)[1];
-    });
+    const ports = MIXER_IDS.map((id) => this.cluster.readBrowserPort(id));
     const rules = Object.entries(percentByProtocol).flatMap(([protocol, percent]) =>
       ["sport", "dport"].map(
         (side) => `${protocol} ${side} { ${ports} } numgen random mod 101 <= ${percent} drop;`,

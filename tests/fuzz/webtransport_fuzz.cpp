@@ -61,10 +61,10 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   send_frames(network, data[0], input);
 
   std::vector<uint8_t> packet(input.begin(), input.end());
-  network.server.receive_packet({.port = 9}, packet);
+  network.server->receive_packet({.port = 9}, packet);
   // A shorter packet opens no connection.
   packet.resize(std::max<size_t>(size, 1200));
-  network.server.receive_packet({.port = 9}, packet);
+  network.server->receive_packet({.port = 9}, packet);
   network.run_for(50ms);
 
   member.send_datagram(network.now(), kSessionDatagramPrefix, as_byte_span("#uplink"));

@@ -88,6 +88,20 @@ export class Cluster {
     return Number(pids.find(hasNodeDirectory) ?? assert.fail(`${nodeId} is not running`));
   }
 
+  /** Returns the process id of a mixer's latest relay for "WebTransport" or "WebSocket". */
+  findRelayPid(mixerId, transport) {
+    const log = fs.readFileSync(`${this.directory}/data/${mixerId}/log`, "utf8");
+    const matches = log.matchAll(new RegExp(`the ${transport} relay is process (\\d+)`, "g"));
+    return Number([...matches].at(-1)?.[1] ?? 0);
+  }
+
+  /** Sends `signal` to a relay, and waits until its successor runs. */
+  async replaceRelay(mixerId, transport, signal) {
+    const pid = await waitUntil(() => this.findRelayPid(mixerId, transport));
+    process.kill(pid, signal);
+    await waitUntil(() => this.findRelayPid(mixerId, transport) !== pid);
+  }
+
   /** Joins one `cuckoo sing` per entry of `linkOptionsByName`, and begins a take. */
   async startTake(linkOptionsByName) {
     const { room_id: roomId } = await this.queryJson("room", "create");
@@ -134,6 +148,11 @@ export class Cluster {
     }
     const manifest = JSON.parse(fs.readFileSync(`${directory}/manifest.json`, "utf8"));
     assert.ok(manifest.description.participants.every((participant) => participant.is_complete));
+  }
+
+  readBrowserPort(mixerId) {
+    const text = fs.readFileSync(`${this.directory}/data/${mixerId}/node.toml`, "utf8");
+    return text.match(/^browser_port = (\d+)$/m)[1];
   }
 
   /** Returns a string setting from the node's configuration file. */

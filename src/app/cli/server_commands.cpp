@@ -6,6 +6,7 @@
 #include "app/local_cluster/cluster_administration.h"
 #include "app/local_cluster/credentials.h"
 #include "app/local_cluster/etcd_rejoin.h"
+#include "app/node/browser_listeners.h"
 #include "app/node/node.h"
 #include "base/log.h"
 
@@ -73,6 +74,13 @@ void register_node_command(CLI::App& app, Context& context, config::Role role) {
   add_setting_flags(command, config::bind_node_settings(*flag_values));
   context.set_action(command,
                      [=, &command] { return run_configured_node(command, *flag_values, *file); });
+}
+
+void register_relay_command(CLI::App& app, Context& context) {
+  CLI::App& command = *app.add_subcommand("relay", "Run by a mixer, for browsers")->group("");
+  const auto file = std::make_shared<std::string>();
+  command.add_option("settings", *file)->required();
+  context.set_action(command, [=] { return node::run_relay_command(*file); });
 }
 
 void register_secrets_command(CLI::App& app, Context& context) {
@@ -185,6 +193,7 @@ void register_server_commands(CLI::App& app, Context& context) {
   for (const config::Role role : {kMixer, kStore, kCoordinator}) {
     register_node_command(app, context, role);
   }
+  register_relay_command(app, context);
   register_secrets_command(app, context);
   register_cluster_commands(app, context);
   register_etcd_command(app, context);

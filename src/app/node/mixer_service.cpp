@@ -114,7 +114,8 @@ Result<mixer::MixerOptions> choose_mixing_options(const config::NodeConfig& conf
   if (config.thread_seat_limit > kMaxThreadSeatLimit) {
     return make_setting_error("thread_seat_limit", fmt::format("exceeds {}", kMaxThreadSeatLimit));
   }
-  mixer::MixerOptions options{.thread_seat_limit = config.thread_seat_limit};
+  mixer::MixerOptions options{.thread_seat_limit = config.thread_seat_limit,
+                              .core_share = core_share};
   options.create_engine = [engine](size_t capacity) {
     return create_mix_engine(*engine, capacity);
   };
@@ -190,7 +191,7 @@ class MixerService final : public Service {
     options->count_tunnel_datagrams = [this] {
       return tunnel_relay_.get_downlink_datagram_count();
     };
-    if (Status status = accept_browsers(context.config, *options); !status) return status;
+    if (Status status = accept_browsers(context, *options); !status) return status;
     tunnel_relay_.start(std::move(tunnel_targets_));
 
     if (thread_count >= kMixThreadsPerSendThread) add_send_threads(context, *options);
@@ -221,27 +222,18 @@ class MixerService final : public Service {
     for (const platform::MixThread& thread : threads_) thread.collect_metrics(metrics);
     metrics.push_back({"cuckoo_tunnels", "Open TLS connections of clients that cannot use UDP",
                        static_cast<double>(tunnel_relay_.get_tunnel_count())});
-    if (!browser_relay_) return;
-    metrics.push_back({"cuckoo_webtransport_connections", "Open QUIC connections of browsers",
-                       static_cast<double>(browser_relay_->get_webtransport_count())});
-    metrics.push_back({"cuckoo_websockets", "Open connections of browsers that cannot use UDP",
-                       static_cast<double>(browser_relay_->get_websocket_count())});
+    if (browser_listeners_) browser_listeners_->collect_metrics(metrics);
   }
 
  private:
-  /// Browsers share the tunnels' thread, so that one figure bounds its load.
-  Status accept_browsers(const config::NodeConfig& config, mixer::MixerOptions& options) {
-    if (config.browser_port == 0) return {};
-    browser_relay_.emplace(tunnel_relay_.get_loop(), tunnel_targets_, options.cluster_secret);
-    auto tls = open_browser_listeners(config, *browser_relay_);
-    if (!tls) return tls.error();
-    websocket_tls_ = std::move(*tls);
-    options.browser_port = config.browser_port;
-    options.websocket_url = config.websocket_url;
+  Status accept_browsers(const ServiceContext& context, mixer::MixerOptions& options) {
+    if (context.config.browser_port == 0) return {};
+    options.browser_port = context.config.browser_port;
+    options.websocket_url = context.config.websocket_url;
     options.count_browser_datagrams = [this] {
-      return browser_relay_->get_downlink_datagram_count();
+      return browser_listeners_->get_downlink_datagram_count();
     };
-    return {};
+    return browser_listeners_.emplace().start(context, tunnel_targets_);
   }
 
   void add_send_threads(const ServiceContext& context, mixer::MixerOptions& options) {
@@ -307,8 +299,7 @@ class MixerService final : public Service {
   /// By the port of each thread's first advertised address.
   std::map<uint16_t, SocketAddress> tunnel_targets_;
   platform::TunnelRelay tunnel_relay_;
-  std::unique_ptr<platform::ReloadingTlsContext> websocket_tls_;
-  std::optional<platform::BrowserRelay> browser_relay_;
+  std::optional<BrowserListeners> browser_listeners_;
 };
 
 }  // namespace

@@ -17,5 +17,18 @@ TEST(SeatPriceTest, AThreadGetsAtMostTheSeatsOfItsShareOfACore) {
   EXPECT_EQ(compute_limit(0.01), 0);
 }
 
+TEST(SeatPriceTest, ACpuQuotaDoesNotChangeTheSeatsThatARelayedMemberTakes) {
+  for (const RelayedMembers members :
+       {RelayedMembers{.tunnel_count = 100}, RelayedMembers{.browser_count = 100}}) {
+    const auto count_seats = [&](double core_share) {
+      const uint32_t limit =
+          compute_thread_seat_limit({.engine_cost_per_member = 8us, .core_share = core_share});
+      return compute_relay_seat_count(members, limit, core_share);
+    };
+    for (const double core_share : {0.25, 0.5, 0.75})
+      EXPECT_NEAR(count_seats(core_share), count_seats(1), 2);
+  }
+}
+
 }  // namespace
 }  // namespace cuckoo::mixer

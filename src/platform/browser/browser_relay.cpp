@@ -1,41 +1,40 @@
 #include "platform/browser/browser_relay.h"
 
-#include <fmt/core.h>
+#include <sys/prctl.h>
 
 #include <boost/asio/io_context.hpp>
 #include <boost/asio/ip/udp.hpp>
-#include <boost/asio/ip/v6_only.hpp>
+#include <csignal>
+#include <fstream>
+#include <list>
 
+#include "base/check.h"
+#include "base/log.h"
+#include "platform/browser/relay_counters.h"
+#include "platform/browser/relay_sandbox.h"
+#include "platform/browser/reloading_tls_context.h"
+#include "platform/browser/websocket_server.h"
 #include "platform/browser/webtransport_server.h"
 #include "platform/native_address.h"
+#include "platform/tcp.h"
 
 namespace cuckoo::platform {
+namespace {
 
-class BrowserRelay::QuicListener final : public DatagramSender {
+constexpr Duration kCertificateReloadInterval = 1min;
+
+class QuicListener final : public DatagramSender {
  public:
-  explicit QuicListener(BrowserRelay& relay)
-      : socket_(relay.loop_.get_io_context()),
-        server_(relay.loop_, *this, relay.router_, relay.cluster_secret_) {}
-
-  Status listen(const SocketAddress& address) {
+  QuicListener(EventLoop& loop, int descriptor, MediaRouter& router,
+               const WebTransportSecrets& secrets)
+      : socket_(loop.get_io_context(),
+                get_bound_address(descriptor).is_ipv4() ? Udp::v4() : Udp::v6(), descriptor),
+        server_(loop, *this, router, secrets) {
     // All browsers share the socket. The kernel limits this to net.core.rmem_max.
     constexpr int kReceiveBufferBytes = 4 << 20;
-    const auto endpoint = to_endpoint<Udp::endpoint>(address);
-    boost::system::error_code error;
-    error = socket_.open(endpoint.protocol(), error);
-    if (!error && !address.is_ipv4())
-      error = socket_.set_option(boost::asio::ip::v6_only(true), error);
-    if (!error)
-      error = socket_.set_option(Udp::socket::receive_buffer_size(kReceiveBufferBytes), error);
-    if (!error) error = socket_.non_blocking(true, error);
-    if (!error) error = socket_.bind(endpoint, error);
-    if (error) {
-      return Error{ErrorCode::kUnavailable,
-                   fmt::format("cannot listen on UDP {}: {}", format_socket_address(address),
-                               error.message())};
-    }
-    receive_next();
-    return {};
+    socket_.set_option(Udp::socket::receive_buffer_size(kReceiveBufferBytes));
+    socket_.non_blocking(true);
+    loop.post_callback([this] { receive_next(); });
   }
 
   void send_datagram(const SocketAddress& destination, ByteSpan packet) override {
@@ -66,32 +65,100 @@ class BrowserRelay::QuicListener final : public DatagramSender {
   WebTransportServer server_;
 };
 
-BrowserRelay::BrowserRelay(EventLoop& loop, const std::map<uint16_t, SocketAddress>& threads,
-                           const protocol::Key& cluster_secret)
-    : loop_(loop),
-      cluster_secret_(cluster_secret),
-      router_(std::bind_front(create_udp_socket, std::ref(loop)), threads),
-      websocket_server_(loop, router_) {}
-
-BrowserRelay::~BrowserRelay() = default;
-
-Result<SocketAddress> BrowserRelay::listen(const SocketAddress& address, TlsContext websocket_tls) {
-  auto websocket_listener = listen_tcp(
-      loop_, address, std::move(websocket_tls),
-      std::bind_front(&WebSocketServer::serve_stream, &websocket_server_), !address.is_ipv4());
-  if (!websocket_listener) return websocket_listener.error();
-  const SocketAddress bound_address = (*websocket_listener)->get_address();
-  auto quic_listener = std::make_unique<QuicListener>(*this);
-  if (const Status status = quic_listener->listen(bound_address); !status) return status.error();
-  websocket_listeners_.push_back(std::move(*websocket_listener));
-  quic_listeners_.push_back(std::move(quic_listener));
-  return bound_address;
+protocol::Key copy_key(const std::string& bytes) {
+  protocol::Key key{};
+  CUCKOO_CHECK(bytes.size() == key.size());
+  std::ranges::copy(bytes, key.begin());
+  return key;
 }
 
-size_t BrowserRelay::get_webtransport_count() const {
-  size_t count = 0;
-  for (const auto& listener : quic_listeners_) count += listener->get_connection_count();
-  return count;
+std::map<uint16_t, SocketAddress> parse_thread_addresses(const pb::RelaySettings& settings) {
+  std::map<uint16_t, SocketAddress> threads;
+  for (const auto& [port, address] : settings.thread_addresses())
+    threads[port] = *parse_socket_address(address);
+  return threads;
+}
+
+class BrowserRelay {
+ public:
+  BrowserRelay(const pb::RelaySettings& settings, RelayCounters& counters)
+      : settings_(settings),
+        counters_(counters),
+        router_(std::bind_front(create_udp_socket, std::ref(loop_)),
+                parse_thread_addresses(settings),
+                [&counters] { ++counters.downlink_datagram_count; }) {}
+
+  Status run_webtransport() {
+    const protocol::Key reset_secret = copy_key(settings_.webtransport().reset_secret());
+    for (const int descriptor : settings_.socket_descriptors()) {
+      // With a common secret, one listener would reset the connections of the other.
+      const protocol::Key listener_secret = protocol::compute_hmac(
+          reset_secret, "cuckoo quic listener 1", {get_object_bytes(descriptor)});
+      quic_listeners_.emplace_back(
+          loop_, descriptor, router_,
+          WebTransportSecrets{copy_key(settings_.webtransport().certificate_seed()),
+                              listener_secret});
+    }
+    // The first message starts the log's thread, which the sandbox would refuse.
+    log_info("the WebTransport relay is process {}", getpid());
+    if (Status status = enter_relay_sandbox(); !status) return status;
+    return run_loop();
+  }
+
+  Status run_websocket() {
+    if (const auto& files = settings_.websocket(); !files.certificate_file().empty()) {
+      auto tls = ReloadingTlsContext::create(
+          {.certificate_file = files.certificate_file(), .key_file = files.key_file()},
+          kCertificateReloadInterval);
+      if (!tls) return tls.error();
+      tls_ = std::move(*tls);
+    }
+    for (const int descriptor : settings_.socket_descriptors()) {
+      websocket_listeners_.push_back(
+          accept_tcp(loop_, descriptor, tls_ ? tls_->get_context() : nullptr,
+                     std::bind_front(&WebSocketServer::serve_stream, &websocket_server_)));
+    }
+    log_info("the WebSocket relay is process {}", getpid());
+    return run_loop();
+  }
+
+ private:
+  Status run_loop() {
+    while (true) {
+      size_t connection_count = websocket_server_.get_connection_count();
+      for (const QuicListener& listener : quic_listeners_)
+        connection_count += listener.get_connection_count();
+      counters_.connection_count = connection_count;
+      ++counters_.heartbeat_count;
+      loop_.run_until_ready(loop_.sleep_for(kRelayHeartbeatInterval));
+    }
+  }
+
+  const pb::RelaySettings& settings_;
+  RelayCounters& counters_;
+  EventLoop loop_;
+  MediaRouter router_;
+  WebSocketServer websocket_server_{loop_, router_};
+  std::unique_ptr<ReloadingTlsContext> tls_;
+  std::vector<std::unique_ptr<Listener>> websocket_listeners_;
+  std::list<QuicListener> quic_listeners_;
+};
+
+}  // namespace
+
+Status run_browser_relay(const pb::RelaySettings& settings) {
+  prctl(PR_SET_NAME, "cuckoo-relay");
+  // systemd sends SIGTERM to all of a service's processes, and browsers sing on during the drain.
+  for (const int signal_number : {SIGTERM, SIGPIPE})
+    std::ignore = std::signal(signal_number, SIG_IGN);
+  // When memory runs out, the kernel kills this process before the mixer.
+  std::ofstream("/proc/self/oom_score_adj") << 1000;
+  // A core dump at each abort would delay the restart and fill the disk.
+  prctl(PR_SET_DUMPABLE, 0);
+  const auto counters = map_relay_counters(FileDescriptor(settings.counters_descriptor()));
+  if (!counters) return counters.error();
+  BrowserRelay relay(settings, **counters);
+  return settings.has_webtransport() ? relay.run_webtransport() : relay.run_websocket();
 }
 
 }  // namespace cuckoo::platform

@@ -23,7 +23,7 @@ std::optional<MediaRoute> MediaRouter::open_route(std::string_view target,
   const auto receive_downlink = [this, address = thread->second, handler = std::move(handler)](
                                     const SocketAddress& source, ByteSpan datagram) {
     if (source != address) return;
-    ++downlink_datagram_count_;
+    count_downlink_();
     handler(datagram);
   };
   return MediaRoute(create_socket_(receive_downlink), thread->second);

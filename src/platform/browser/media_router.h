@@ -1,6 +1,5 @@
 #pragma once
 
-#include <atomic>
 #include <map>
 
 #include "platform/udp_socket.h"
@@ -33,20 +32,22 @@ class MediaRouter {
   using SocketFactory = std::function<std::unique_ptr<DatagramSender>(DatagramHandler)>;
 
   /// `threads` maps each port that a client may name to the address at which that thread receives.
-  MediaRouter(SocketFactory create_socket, std::map<uint16_t, SocketAddress> threads)
-      : create_socket_(std::move(create_socket)), threads_(std::move(threads)) {}
+  /// `count_downlink` is called for each datagram from a thread.
+  MediaRouter(SocketFactory create_socket, std::map<uint16_t, SocketAddress> threads,
+              std::function<void()> count_downlink)
+      : create_socket_(std::move(create_socket)),
+        threads_(std::move(threads)),
+        count_downlink_(std::move(count_downlink)) {}
 
   /// Returns nothing unless `target` is "/v1/media/PORT" with a thread's port. `handler` receives
   /// the thread's datagrams, and may destroy the route.
   std::optional<MediaRoute> open_route(std::string_view target,
                                        std::function<void(ByteSpan)> handler);
-  /// Of those sent to browsers, all of which are members. Callable from any thread.
-  [[nodiscard]] uint64_t get_downlink_datagram_count() const { return downlink_datagram_count_; }
 
  private:
   SocketFactory create_socket_;
   std::map<uint16_t, SocketAddress> threads_;
-  std::atomic<uint64_t> downlink_datagram_count_ = 0;
+  std::function<void()> count_downlink_;
 };
 
 }  // namespace cuckoo::platform

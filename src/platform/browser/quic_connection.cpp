@@ -129,7 +129,7 @@ ngtcp2_callbacks QuicConnection::make_callbacks() {
       .get_new_connection_id =
           [](ngtcp2_conn*, ngtcp2_cid* id, uint8_t* reset_token, size_t, void* owner) {
             *id = create_connection_id();
-            fill_random(reset_token, NGTCP2_STATELESS_RESET_TOKENLEN);
+            std::ranges::copy(get_owner(owner).get_reset_token(*id), reset_token);
             get_owner(owner).on_connection_id(*id, true);
             return 0;
           },
@@ -167,6 +167,8 @@ bool QuicConnection::accept_client(Time now, const SocketAddress& client,
   QuicPath addresses(client);
   const ngtcp2_path path = addresses.get_path();
   const ngtcp2_cid id = create_connection_id();
+  std::ranges::copy(get_reset_token(id), parameters.stateless_reset_token);
+  parameters.stateless_reset_token_present = 1;
   if (ngtcp2_conn_server_new(&connection_, &initial.scid, &id, &path, initial.version, &callbacks,
                              &settings, &parameters, nullptr, this) != 0) {
     connection_ = nullptr;

@@ -16,6 +16,8 @@ inline constexpr size_t kConnectionIdBytes = 16;
 /// Holds a datagram of kMaxDatagramBytes, and is what Chromium sends.
 inline constexpr size_t kMaxQuicPacketBytes = 1250;
 
+using ResetToken = std::array<uint8_t, NGTCP2_STATELESS_RESET_TOKENLEN>;
+
 ngtcp2_cid create_connection_id();
 inline ngtcp2_tstamp to_quic_time(Time time) { return time.time_since_epoch().count(); }
 
@@ -57,6 +59,7 @@ class QuicConnection {
   virtual bool on_handshake_completed() = 0;
   virtual bool on_stream_bytes(int64_t stream_id, ByteSpan bytes, bool is_last) = 0;
   virtual void on_datagram(ByteSpan datagram) = 0;
+  virtual ResetToken get_reset_token(const ngtcp2_cid& id) = 0;
   /// The peer can now, or can no longer, address its packets to `id`.
   virtual void on_connection_id(const ngtcp2_cid& /*id*/, bool /*is_active*/) {}
 

@@ -5,7 +5,10 @@
 #include <openssl/ec.h>
 #include <openssl/obj_mac.h>
 
+#include <algorithm>
+
 #include "base/check.h"
+#include "base/random.h"
 
 namespace cuckoo::platform {
 namespace {
@@ -37,10 +40,10 @@ std::array<uint8_t, 65> compute_public_key(const protocol::Key& scalar) {
   return bytes;
 }
 
-std::shared_ptr<gnutls_x509_privkey_int> derive_private_key(const protocol::Key& cluster_secret,
+std::shared_ptr<gnutls_x509_privkey_int> derive_private_key(const protocol::Key& seed,
                                                             int64_t period) {
-  protocol::Key scalar = protocol::compute_hmac(cluster_secret, "cuckoo webtransport key 1",
-                                                {get_object_bytes(period)});
+  protocol::Key scalar =
+      protocol::compute_hmac(seed, "cuckoo webtransport key 1", {get_object_bytes(period)});
   // Keeps the scalar below the order of P-256.
   scalar.front() &= 0x7f;
   std::array<uint8_t, 65> public_key = compute_public_key(scalar);
@@ -55,10 +58,21 @@ std::shared_ptr<gnutls_x509_privkey_int> derive_private_key(const protocol::Key&
 
 }  // namespace
 
-RotatingCertificate derive_certificate(const protocol::Key& cluster_secret, int64_t period) {
+protocol::Key create_random_key() {
+  SecureRandom random;
+  protocol::Key key;
+  std::ranges::generate(key, std::ref(random));
+  return key;
+}
+
+protocol::Key derive_certificate_seed(const protocol::Key& cluster_secret) {
+  return protocol::compute_hmac(cluster_secret, "cuckoo webtransport seed 1", {});
+}
+
+RotatingCertificate derive_certificate(const protocol::Key& seed, int64_t period) {
   constexpr int64_t kPeriodSeconds = kCertificatePeriod / 1s;
   constexpr uint8_t kSerial = 1;
-  const auto key = derive_private_key(cluster_secret, period);
+  const auto key = derive_private_key(seed, period);
   const auto owner = create_gnutls_object(gnutls_x509_crt_init, gnutls_x509_crt_deinit);
   gnutls_x509_crt_t certificate = owner.get();
   CUCKOO_CHECK(gnutls_x509_crt_set_version(certificate, 3) == 0 &&
@@ -89,7 +103,8 @@ std::vector<protocol::Key> list_certificate_hashes(std::span<const protocol::Key
   std::vector<protocol::Key> hashes;
   for (const protocol::Key& secret : cluster_secrets) {
     for (const int64_t offset : {-1, 0, 1}) {
-      const std::string der = derive_certificate(secret, period + offset).der;
+      const std::string der =
+          derive_certificate(derive_certificate_seed(secret), period + offset).der;
       hashes.push_back(protocol::compute_sha256(as_byte_span(der)));
     }
   }

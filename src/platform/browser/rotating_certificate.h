@@ -27,7 +27,12 @@ inline int64_t get_certificate_period(WallTime time) {
   return time.time_since_epoch() / kCertificatePeriod;
 }
 
-RotatingCertificate derive_certificate(const protocol::Key& cluster_secret, int64_t period);
+protocol::Key create_random_key();
+
+/// A relay process gets only this, from which no other key of the cluster follows.
+protocol::Key derive_certificate_seed(const protocol::Key& cluster_secret);
+
+RotatingCertificate derive_certificate(const protocol::Key& seed, int64_t period);
 
 /// Returns the SHA-256 hashes of the certificates of `period` and its two neighbors.
 std::vector<protocol::Key> list_certificate_hashes(std::span<const protocol::Key> cluster_secrets,

@@ -8,7 +8,8 @@ namespace cuckoo::platform {
 inline constexpr std::string_view kEchoTarget = "/v1/media/7500";
 
 /// Returns a router to one mix thread, which sends every datagram back through `scheduler`.
-inline std::unique_ptr<MediaRouter> create_echo_router(Scheduler& scheduler) {
+inline std::unique_ptr<MediaRouter> create_echo_router(
+    Scheduler& scheduler, std::function<void()> count_downlink = [] {}) {
   class EchoSocket final : public DatagramSender {
    public:
     EchoSocket(Scheduler& scheduler, DatagramHandler handler)
@@ -29,7 +30,7 @@ inline std::unique_ptr<MediaRouter> create_echo_router(Scheduler& scheduler) {
       [&scheduler](DatagramHandler handler) {
         return std::make_unique<EchoSocket>(scheduler, std::move(handler));
       },
-      std::map<uint16_t, SocketAddress>{{7500, {.port = 7500}}});
+      std::map<uint16_t, SocketAddress>{{7500, {.port = 7500}}}, std::move(count_downlink));
 }
 
 }  // namespace cuckoo::platform

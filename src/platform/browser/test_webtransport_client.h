@@ -70,6 +70,7 @@ class WebTransportClient final : public QuicConnection {
     if (stream_id == kSessionStreamId) response_ += as_string_view(bytes);
     return true;
   }
+  ResetToken get_reset_token(const ngtcp2_cid& /*id*/) override { return {}; }
   void on_datagram(ByteSpan datagram) override {
     datagrams.emplace_back(as_string_view(datagram.subspan(1)));
   }

@@ -29,7 +29,7 @@ class WebTransportNetwork final : public Scheduler, private DatagramSender {
           schedule_after(1ms,
                          [this, address, bytes = std::string(as_string_view(packet))]() mutable {
                            address.ip[kNatByteIndex] = nat_generation;
-                           server.receive_packet(address, as_byte_span(bytes));
+                           server->receive_packet(address, as_byte_span(bytes));
                          });
         });
   }
@@ -46,6 +46,12 @@ class WebTransportNetwork final : public Scheduler, private DatagramSender {
     }
   }
 
+  /// Like the restart of a relay process.
+  void restart_server() {
+    timers_.clear();
+    server = create_server();
+  }
+
   WallTime wall_time{20'000 * 24h};
   /// The server's packets to this host are lost, as with a forged source address.
   uint8_t unreachable_host = 0;
@@ -54,11 +60,19 @@ class WebTransportNetwork final : public Scheduler, private DatagramSender {
   /// A change gives every client a new address, and ends the previous one.
   uint8_t nat_generation = 0;
   size_t server_packet_count = 0;
-  std::unique_ptr<MediaRouter> router = create_echo_router(*this);
-  WebTransportServer server{*this, *this, *router, kSecret};
+  size_t downlink_count = 0;
+  std::unique_ptr<MediaRouter> router = create_echo_router(*this, [this] { ++downlink_count; });
+  std::unique_ptr<WebTransportServer> server = create_server();
 
  private:
   static constexpr size_t kNatByteIndex = 14;
+
+  std::unique_ptr<WebTransportServer> create_server() {
+    return std::make_unique<WebTransportServer>(
+        *this, static_cast<DatagramSender&>(*this), *router,
+        WebTransportSecrets{.certificate_seed = derive_certificate_seed(kSecret),
+                            .reset_secret = {4}});
+  }
 
   void send_datagram(const SocketAddress& destination, ByteSpan packet) override {
     ++server_packet_count;

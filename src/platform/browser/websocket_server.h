@@ -12,7 +12,6 @@ class WebSocketServer {
 
   /// Serves a newly accepted connection until it ends.
   Detached serve_stream(StreamPointer stream);
-  /// Callable from any thread.
   [[nodiscard]] size_t get_connection_count() const { return connection_count_; }
 
  private:
@@ -21,7 +20,7 @@ class WebSocketServer {
   Scheduler& scheduler_;
   MediaRouter& router_;
   ConnectionTable connections_;
-  std::atomic<size_t> connection_count_ = 0;
+  size_t connection_count_ = 0;
 };
 
 }  // namespace cuckoo::platform

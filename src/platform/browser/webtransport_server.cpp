@@ -18,12 +18,7 @@ constexpr Duration kRetryTokenLifetime = 5s;
 constexpr double kMaxPacketsPerSecond = 1000;
 constexpr double kMaxPacketBurst = 500;
 
-protocol::Key create_retry_secret() {
-  SecureRandom random;
-  protocol::Key secret;
-  std::ranges::generate(secret, std::ref(random));
-  return secret;
-}
+bool has_long_header(ByteSpan packet) { return (packet.front() & 0x80) != 0; }
 
 }  // namespace
 
@@ -113,6 +108,10 @@ class WebTransportServer::Session final : public QuicConnection {
       route_->send_uplink(datagram.subspan(1));
   }
 
+  ResetToken get_reset_token(const ngtcp2_cid& id) override {
+    return server_.derive_reset_token({id.data, id.datalen});
+  }
+
   void on_connection_id(const ngtcp2_cid& id, bool is_active) override {
     const std::string key(as_string_view({id.data, id.datalen}));
     if (!is_active) {
@@ -133,12 +132,12 @@ class WebTransportServer::Session final : public QuicConnection {
 };
 
 WebTransportServer::WebTransportServer(Scheduler& scheduler, DatagramSender& socket,
-                                       MediaRouter& router, const protocol::Key& cluster_secret)
+                                       MediaRouter& router, const WebTransportSecrets& secrets)
     : scheduler_(scheduler),
       socket_(socket),
       router_(router),
-      cluster_secret_(cluster_secret),
-      retry_secret_(create_retry_secret()) {}
+      secrets_(secrets),
+      retry_secret_(create_random_key()) {}
 
 WebTransportServer::~WebTransportServer() = default;
 
@@ -148,8 +147,32 @@ void WebTransportServer::receive_packet(const SocketAddress& source, ByteSpan pa
       ngtcp2_pkt_decode_version_cid(&header, packet.data(), packet.size(), kConnectionIdBytes) != 0)
     return;
   const auto entry = sessions_by_connection_id_.find(as_string_view({header.dcid, header.dcidlen}));
-  if (entry == sessions_by_connection_id_.end()) return accept_connection(source, packet);
-  entry->second->receive_packet(scheduler_.now(), source, packet);
+  if (entry != sessions_by_connection_id_.end()) {
+    entry->second->receive_packet(scheduler_.now(), source, packet);
+  } else if (has_long_header(packet)) {
+    accept_connection(source, packet);
+  } else {
+    send_reset(source, {header.dcid, header.dcidlen}, packet.size());
+  }
+}
+
+ResetToken WebTransportServer::derive_reset_token(ByteSpan connection_id) const {
+  const protocol::Key hash =
+      protocol::compute_hmac(secrets_.reset_secret, "cuckoo quic reset 1", {connection_id});
+  ResetToken token;
+  std::copy_n(hash.begin(), token.size(), token.begin());
+  return token;
+}
+
+void WebTransportServer::send_reset(const SocketAddress& source, ByteSpan connection_id,
+                                    size_t packet_size) {
+  // It is shorter than its cause, so it amplifies nothing, and two servers cannot loop.
+  std::array<uint8_t, 43> packet;
+  const protocol::Key padding = create_random_key();
+  const ngtcp2_ssize size = ngtcp2_pkt_write_stateless_reset(
+      packet.data(), std::min(packet.size(), packet_size - 1),
+      derive_reset_token(connection_id).data(), padding.data(), padding.size());
+  if (size > 0) socket_.send_datagram(source, std::span(packet).first(size));
 }
 
 void WebTransportServer::accept_connection(const SocketAddress& source, ByteSpan packet) {
@@ -172,7 +195,6 @@ void WebTransportServer::accept_connection(const SocketAddress& source, ByteSpan
   if (error == NGTCP2_ERR_RETRY && !original_id) send_retry(source, initial);
   if (error != 0) return;
   sessions_.push_back(std::move(session));
-  connection_count_ = sessions_.size();
   if (!is_polling_) poll_sessions();
 }
 
@@ -207,7 +229,7 @@ void WebTransportServer::send_retry(const SocketAddress& source, const ngtcp2_pk
 const RotatingCertificate& WebTransportServer::get_current_certificate() {
   const int64_t period = get_certificate_period(scheduler_.get_wall_time());
   if (std::exchange(certificate_period_, period) != period)
-    certificate_ = derive_certificate(cluster_secret_, period);
+    certificate_ = derive_certificate(secrets_.certificate_seed, period);
   return certificate_;
 }
 
@@ -217,7 +239,6 @@ Detached WebTransportServer::poll_sessions() {
     co_await scheduler_.sleep_for(kSessionPollInterval);
     const Time now = scheduler_.now();
     std::erase_if(sessions_, [now](const auto& session) { return !session->poll(now); });
-    connection_count_ = sessions_.size();
   }
   is_polling_ = false;
 }

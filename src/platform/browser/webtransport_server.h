@@ -7,18 +7,23 @@
 
 namespace cuckoo::platform {
 
+struct WebTransportSecrets {
+  protocol::Key certificate_seed;
+  /// Only servers that replace each other on one socket may share it.
+  protocol::Key reset_secret;
+};
+
 /// Serves one WebTransport session per QUIC connection, and carries its datagrams unchanged. A
 /// connection keeps the certificate of its handshake. It must live as long as the loop runs.
 class WebTransportServer {
  public:
   /// `socket` sends QUIC packets, which can exceed kMaxDatagramBytes.
   WebTransportServer(Scheduler& scheduler, DatagramSender& socket, MediaRouter& router,
-                     const protocol::Key& cluster_secret);
+                     const WebTransportSecrets& secrets);
   ~WebTransportServer();
 
   void receive_packet(const SocketAddress& source, ByteSpan packet);
-  /// Callable from any thread.
-  [[nodiscard]] size_t get_connection_count() const { return connection_count_; }
+  [[nodiscard]] size_t get_connection_count() const { return sessions_.size(); }
 
  private:
   class Session;
@@ -28,6 +33,9 @@ class WebTransportServer {
   std::optional<ngtcp2_cid> verify_retry_token(const SocketAddress& source,
                                                const ngtcp2_pkt_hd& initial);
   void send_retry(const SocketAddress& source, const ngtcp2_pkt_hd& initial);
+  /// Tells a client at once that its connection is gone (RFC 9000, section 10.3).
+  void send_reset(const SocketAddress& source, ByteSpan connection_id, size_t packet_size);
+  [[nodiscard]] ResetToken derive_reset_token(ByteSpan connection_id) const;
   const RotatingCertificate& get_current_certificate();
   /// Runs while there is a session.
   Detached poll_sessions();
@@ -35,7 +43,7 @@ class WebTransportServer {
   Scheduler& scheduler_;
   DatagramSender& socket_;
   MediaRouter& router_;
-  const protocol::Key cluster_secret_;
+  const WebTransportSecrets secrets_;
   const protocol::Key retry_secret_;
   RotatingCertificate certificate_;
   std::optional<int64_t> certificate_period_;
@@ -43,7 +51,6 @@ class WebTransportServer {
   std::map<std::string, Session*, std::less<>> sessions_by_connection_id_;
   std::vector<std::unique_ptr<Session>> sessions_;
   bool is_polling_ = false;
-  std::atomic<size_t> connection_count_ = 0;
 };
 
 }  // namespace cuckoo::platform

@@ -46,7 +46,15 @@ TEST_F(WebTransportServerTest, CarriesOnlyClientPacketsOfUpToTheLargestSize) {
   EXPECT_FALSE(exchange_datagram(client, 50, PacketType::kHeartbeat));
   EXPECT_FALSE(exchange_datagram(client, 0));
   EXPECT_TRUE(exchange_datagram(client, 1));
-  EXPECT_EQ(network_.router->get_downlink_datagram_count(), 3);
+  EXPECT_EQ(network_.downlink_count, 3);
+}
+
+TEST_F(WebTransportServerTest, ResetsTheConnectionsOfItsPredecessor) {
+  WebTransportClient& client = open_session();
+  network_.restart_server();
+  EXPECT_FALSE(exchange_datagram(client));
+  EXPECT_TRUE(client.is_closed);
+  EXPECT_TRUE(exchange_datagram(open_session()));
 }
 
 TEST_F(WebTransportServerTest, SendsOnePacketPerMix) {
@@ -66,7 +74,7 @@ TEST_F(WebTransportServerTest, ClosesAConnectionWithAnyOtherRequest) {
     const WebTransportClient& client = network_.add_client(request);
     network_.run_for(30ms);
     EXPECT_TRUE(client.is_closed && !client.is_accepted()) << testing::PrintToString(request);
-    EXPECT_EQ(network_.server.get_connection_count(), 0);
+    EXPECT_EQ(network_.server->get_connection_count(), 0);
   }
 }
 
@@ -88,7 +96,7 @@ TEST_F(WebTransportServerTest, KeepsOnlyConnectionsThatAMixThreadAnswers) {
       network_.run_for(20ms);
   }
   EXPECT_TRUE(stranger.is_closed);
-  EXPECT_EQ(network_.server.get_connection_count(), 1);
+  EXPECT_EQ(network_.server->get_connection_count(), 1);
 }
 
 TEST_F(WebTransportServerTest, ResumesAfterAnOutage) {
@@ -113,7 +121,7 @@ TEST_F(WebTransportServerTest, ForgedHandshakesTakeLittleStateAndLockNobodyOut) 
   network_.unreachable_host = 2;
   for (int i = 0; i < 2 * HandshakeLimiter::kUnvalidatedBurst; ++i) add_client(2);
   network_.run_for(3ms);
-  EXPECT_EQ(network_.server.get_connection_count(), HandshakeLimiter::kUnvalidatedBurst);
+  EXPECT_EQ(network_.server->get_connection_count(), HandshakeLimiter::kUnvalidatedBurst);
   EXPECT_TRUE(exchange_datagram(open_session()));
 }
 

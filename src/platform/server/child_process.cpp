@@ -56,6 +56,7 @@ Result<pid_t> spawn_process(const ProcessOptions& options) {
     dup2(log.get(), STDOUT_FILENO);
     dup2(log.get(), STDERR_FILENO);
     close_range(STDERR_FILENO + 1, ~0U, CLOSE_RANGE_CLOEXEC);  // Asio's sockets are inheritable.
+    for (const int descriptor : options.inherited_descriptors) fcntl(descriptor, F_SETFD, 0);
     if (getppid() == parent_pid) execvpe(arguments[0], arguments.data(), environment.data());
     std::ignore = write(error_writer.get(), &errno, sizeof(errno));
     _exit(EXIT_FAILURE);

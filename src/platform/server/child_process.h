@@ -36,6 +36,8 @@ struct ProcessOptions {
   std::vector<std::string> default_environment;
   /// How late the kernel may wake its threads from a timed wait. 0: the default.
   Duration timer_slack{};
+  /// They keep their numbers, which exceed 2.
+  std::vector<int> inherited_descriptors;
 };
 
 /// A process that is killed when this object is destroyed or this process ends. It is reaped only

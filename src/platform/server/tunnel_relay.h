@@ -22,7 +22,6 @@ class TunnelRelay {
   void start(std::map<uint16_t, SocketAddress> threads);
   /// Waits for the thread to end.
   void stop();
-  /// The thread's loop, which other relays may share.
   EventLoop& get_loop() { return loop_; }
   /// Callable from any thread.
   [[nodiscard]] size_t get_tunnel_count() const { return tunnel_count_; }
