@@ -43,3 +43,6 @@ It costs one inode per open log. Tests: `SpoolTest.AKillWithFullSharedMemoryAndN
 an app that starts in that state can leave nothing behind, so no full fix is possible. `SpoolTest.AKillInATakeThatBeganWithoutInodesShouldCountTheLostFrames` is the expected failure.
 
 **Outcome.** The app gets `CUCKOO_EVENT_SPOOL_ERROR` as soon as neither copy can be written, and the counters in file names are deleted. See [the rule](spool-unknown-outcome.md). Test: `SpoolTest.ATakeThatBeginsWithoutInodesTellsTheAppAtItsFirstFrame`.
+
+That event had two gaps. A hung disk was recognized by four unsynced checkpoints, which a paused take never writes, and a stopped take was not checked although its frames were unsaved.
+The age of the oldest pending sync now decides, for every take with unsaved frames. Test: `SpoolTest.TheAppIsToldOfADiskThatHangsJustBeforeAPauseOrAStop`.

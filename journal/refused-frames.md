@@ -10,7 +10,7 @@
 | Make an old library rejoin with a new key, which makes it upload | Rejected: an audible gap, and an event for the whole room |
 | **Announce a mute's tick 700 ms early** | Chosen for old libraries. That of 3f11dee7 uploads when its backlog reaches 1 s past that tick, which is now exactly the first refused frame. Newer readers add the 700 ms again |
 
-A new client that hears of its mute within a second drops the refused frames without reporting a loss, so a slow downlink is no error (WRONG-53). An old one reports them as lost.
+A new client that hears of its mute or removal within a second drops the refused frames without reporting a loss, so a slow downlink is no error (WRONG-53). An old one reports them as lost.
 Measured once each on real processes, with the downlink cut for 0.45 s at the mute: the library of 3f11dee7 reported 9 lost frames and the current one none. Both left in 0.1 s, and both takes were complete.
 
 **Songs without a length.** A member who pretends to be offline sends what an offline one sends, so only a limit helps. A limit on the position would also cut songs that the room really played.

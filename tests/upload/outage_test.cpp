@@ -38,7 +38,12 @@ class Phone final : public client::ClientObserver, private PathSender {
     member_ = sound_card ? emulation::create_audio_member(environment, {}, *sound_card, performer_)
                          : emulation::create_preencoded_member(environment, {}, {}, make_payload);
     socket_.set_handler([this](const SocketAddress& source, ByteSpan datagram) {
-      if (!drops_downlink) member_->get_session().receive_datagram(source, datagram);
+      if (drops_downlink) return;
+      if (downlink_delay == 0s) return member_->get_session().receive_datagram(source, datagram);
+      node.process.schedule_after(
+          downlink_delay, [this, source, bytes = std::string(as_string_view(datagram))] {
+            member_->get_session().receive_datagram(source, as_byte_span(bytes));
+          });
     });
   }
 
@@ -56,6 +61,7 @@ class Phone final : public client::ClientObserver, private PathSender {
   std::map<Stamp, std::string> captured_payloads;
   std::optional<Status> end_status;
   size_t saved_frame_count = 0;
+  Duration downlink_delay{};
   bool drops_downlink = false;
   bool drops_uplink = false;
 
@@ -535,6 +541,38 @@ TEST_F(OutageTest, MuteThatArrivesLateSavesNothingPastTheSkewAndIsNoLoss) {
       mute.tick() + protocol::kCaptureSkewTicks - take.description().segments(0).start_tick();
   EXPECT_GT(ana.captured_payloads.rbegin()->first.frame_index, end_index + 10);
   EXPECT_EQ(read_stem("ana").rbegin()->first.frame_index, end_index - 1);
+}
+
+TEST_F(OutageTest, MuteThatArrivesLateIsNoLossAfterAKill) {
+  Phone& killed = add_phone("cy", 1h, &device_storage);
+  sing_for(3s);
+  killed.go_offline(load::Role::kCoordinator);
+  killed.drops_downlink = true;
+  apply_command(pb::COMMAND_SET_MUTED, "cy", true);
+  world.run_for(600ms);
+  killed.drops_downlink = false;
+  world.run_for(100ms);
+  killed.node.process.kill();
+  const auto channel =
+      api_client::create_control_channel(app, http_client, access.coordinator_addresses, "");
+  const auto spool =
+      spool::create_spool(app, world.get_random(), *channel, {.storage = &device_storage});
+  apply_command(pb::COMMAND_STOP);
+  EXPECT_TRUE(read_finished_take().is_complete());
+  EXPECT_GT(killed.captured_payloads.size(), read_stem("cy").size() + 10);
+  EXPECT_TRUE(spool->get_status().totals.loss);
+}
+
+TEST_F(OutageTest, RemovalThatArrivesLateIsNoLoss) {
+  sing_for(3s);
+  ana.downlink_delay = 600ms;
+  apply_command(pb::COMMAND_REMOVE, "ana");
+  world.run_for(10s);
+  apply_command(pb::COMMAND_STOP);
+  EXPECT_TRUE(read_finished_take().is_complete());
+  EXPECT_GT(ana.captured_payloads.size(), read_stem("ana").size());
+  EXPECT_THAT(ana.end_status.value().error().message,
+              testing::Not(testing::HasSubstr("could not be saved")));
 }
 
 // Uploads get only a part of a slow uplink. Here they get none, so only a mixer can save a frame.

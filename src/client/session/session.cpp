@@ -342,7 +342,7 @@ class RoomSession final : public Session, public std::enable_shared_from_this<Ro
            (event.has_member() && event.member().instance_id() != instance_id_);
   }
 
-  /// The servers refuse the frames that were captured while the mute's event was on its way.
+  /// The servers refuse the frames that were captured while a mute or removal was on its way.
   void settle_muted_frames(Tick mute_tick) {
     const Tick first_refused_tick = mute_tick + protocol::kCaptureSkewTicks;
     if (last_captured_tick_ < first_refused_tick) return;
@@ -360,6 +360,7 @@ class RoomSession final : public Session, public std::enable_shared_from_this<Ro
       if (member_.is_muted()) min_capture_tick_ = event.tick();
       member_ = *member;
     } else if (event.command().user_id() == member_.user_id() && is_end_of_run(event)) {
+      if (!has_seen_end_of_run() && !event.has_member()) settle_muted_frames(event.tick());
       min_capture_tick_ = std::numeric_limits<Tick>::max();
     }
     record_song_end();

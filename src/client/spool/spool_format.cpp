@@ -16,8 +16,9 @@ constexpr std::string_view kRecordMarker = "CKS1";
 constexpr uint8_t kFrameRecord = 1;
 constexpr uint8_t kCheckpointRecord = 2;
 constexpr size_t kRecordHeaderBytes = kRecordMarker.size() + 9;
-/// Holds a declaration of kMaxDeclaredRanges. It also bounds the work per damaged record.
-constexpr size_t kMaxBodyBytes = 96 << 10;
+/// Holds a declaration of kMaxDeclaredRanges, and as many muted ranges. It also bounds the work per
+/// damaged record.
+constexpr size_t kMaxBodyBytes = 160 << 10;
 constexpr size_t kLogIdDigits = 16;
 
 uint32_t compute_record_checksum(uint64_t log_id, uint8_t type, ByteSpan body) {

@@ -427,6 +427,25 @@ TEST_F(SpoolTest, ATakeThatBeginsWithoutInodesTellsTheAppAtItsFirstFrame) {
   EXPECT_THAT(recorder.messages, testing::ElementsAre(testing::HasSubstr("no free inode")));
 }
 
+TEST_F(SpoolTest, TheAppIsToldOfADiskThatHangsJustBeforeAPauseOrAStop) {
+  for (const bool is_stopped : {false, true}) {
+    SCOPED_TRACE(is_stopped);
+    SpoolErrorRecorder recorder;
+    storage.files.clear();
+    begin_take();
+    take->set_observer(&recorder);
+    capture_frames(100);
+    storage.is_full = true;
+    storage.disk_fault = FillingStorage::DiskFault::kHung;
+    capture_frames(10);
+    if (is_stopped) take->close_take();
+    world.run_for(2s);
+    EXPECT_THAT(recorder.messages, testing::ElementsAre(testing::HasSubstr("does not respond")));
+    storage.is_full = false;
+    storage.disk_fault = {};
+  }
+}
+
 TEST_F(SpoolTest, CatchesUpAfterFailedWrites) {
   begin_take();
   capture_frames(100);
@@ -797,6 +816,53 @@ TEST_F(SpoolTest, RefusedFramesAreAnErrorAndLeaveTheDeclaration) {
   EXPECT_EQ(totals.saved_count, 650);
   EXPECT_THAT(totals.loss.error().message, testing::HasSubstr("50 frames"));
   EXPECT_TRUE(is_stem_complete());
+}
+
+TEST_F(SpoolTest, MutedFramesAreNoLossAfterAKill) {
+  begin_take();
+  capture_frames(107);
+  take->mark_muted_frames(15);
+  capture_frames(5);
+  take->mark_muted_frames(2);
+  is_refused = [](uint32_t frame_index) { return frame_index >= 92; };
+  launch_app();
+  EXPECT_EQ(wait_for_uploads().totals.abandoned_count, 3);
+  EXPECT_TRUE(is_stem_complete());
+}
+
+TEST_F(SpoolTest, MutedFramesOfADeletedTakeAreNoLoss) {
+  fail_uploads(ErrorCode::kPermissionDenied);
+  begin_take();
+  capture_frames(107);
+  take->mark_muted_frames(15);
+  release_whole_take();
+  EXPECT_EQ(wait_for_uploads().totals.abandoned_count, 92);
+}
+
+TEST_F(SpoolTest, AKillRightAfterAnUnplayedOrUnverifiedFrameStillDeclaresIt) {
+  for (const bool is_unplayed : {false, true}) {
+    frame_count = 0;
+    declaration.Clear();
+    begin_take();
+    capture_frames(107);
+    is_unplayed ? take->add_unplayed_frame() : take->mark_timing_unverified();
+    launch_app();
+    wait_for_uploads();
+    EXPECT_EQ(declaration.unplayed_frame_count(), is_unplayed ? 1 : 0);
+    EXPECT_EQ(declaration.has_first_unverified_frame(), !is_unplayed);
+  }
+}
+
+TEST_F(SpoolTest, TheCheckpointOfAMuteIsNotDeferredOnASlowDisk) {
+  delay_disk_results(5s);
+  begin_take();
+  for (; frame_count < 1000; ++frame_count) capture_frames(1);
+  take->mark_muted_frames(1);
+  is_refused = [](uint32_t frame_index) { return frame_index == 998; };
+  storage.wait_for_disk = nullptr;
+  launch_app();
+  EXPECT_TRUE(wait_for_uploads().totals.loss);
+  EXPECT_EQ(stem.size(), 499);
 }
 
 TEST_F(SpoolTest, KeepsTheFramesOfAValidRequestThatIsRejectedAsInvalid) {

@@ -119,8 +119,14 @@ void SpooledTake::settle_missing_frames(uint64_t lost_count) {
   has_changed_ = true;
 }
 
+bool SpooledTake::is_muted(Stamp stamp) const {
+  return contains_stamp(checkpoint_.muted_ranges(), stamp);
+}
+
 void SpooledTake::check_durability() {
-  if (!log_ || is_closed_ || observer_ == nullptr || has_reported_spool_error_) return;
+  if (!log_ || is_recovered_ || (is_closed_ && frames_.empty()) || observer_ == nullptr ||
+      has_reported_spool_error_)
+    return;
   const Status status = log_->check_durability();
   if (status) return;
   has_reported_spool_error_ = true;
@@ -183,10 +189,13 @@ void SpooledTake::add_unplayed_frame() {
   pb::CaptureDeclaration& declaration = *checkpoint_.mutable_declaration();
   declaration.set_unplayed_frame_count(declaration.unplayed_frame_count() + 1);
   has_changed_ = true;
+  if (declaration.unplayed_frame_count() == 1) force_checkpoint();
 }
 
 void SpooledTake::mark_timing_unverified() {
+  if (checkpoint_.declaration().has_first_unverified_frame()) return;
   protocol::mark_timing_unverified(*checkpoint_.mutable_declaration());
+  force_checkpoint();
 }
 
 void SpooledTake::close_take() {
@@ -208,8 +217,12 @@ void SpooledTake::mark_saved(Stamp stamp) {
 
 size_t SpooledTake::mark_muted_frames(size_t frame_count) {
   frame_count = std::min(frame_count, frames_.size());
-  for (size_t index = frames_.size() - frame_count; index < frames_.size(); ++index)
-    frames_[index].is_muted = true;
+  for (size_t index = frames_.size() - frame_count; index < frames_.size(); ++index) {
+    const Stamp stamp = frames_[index].stamp;
+    protocol::append_position(*checkpoint_.mutable_muted_ranges(), stamp.segment,
+                              stamp.frame_index);
+  }
+  if (frame_count > 0) force_checkpoint();
   return frame_count;
 }
 
@@ -258,7 +271,7 @@ void SpooledTake::finish_upload(const pb::UploadRequest& request,
     const bool is_refused = contains_stamp(response.refused_ranges(), stamp);
     if (is_refused) {
       ++refused_count;
-      if (!frame->is_muted) ++lost_count;
+      if (!is_muted(stamp)) ++lost_count;
       protocol::remove_declared_frame(declaration, stamp, as_byte_span(frame->payload));
     }
     settle_frame(*frame, !is_refused);
@@ -308,7 +321,7 @@ void SpooledTake::abandon_upload(const pb::UploadRequest& request, std::string_v
   for (const Stamp stamp : list_stamps(request)) {
     if (PendingFrame* frame = find_unsaved_frame(stamp)) {
       settle_frame(*frame, false);
-      ++abandoned_count;
+      if (!is_muted(stamp)) ++abandoned_count;
     }
   }
   if (abandoned_count > 0) record_loss(abandoned_count, cause);
@@ -319,20 +332,33 @@ void SpooledTake::write_checkpoint(WallTime now) {
   if (!is_closed_ && !checkpoint_.is_final()) checkpoint_.set_captured_unix_ms(to_unix_ms(now));
   if (!log_) return;
   check_durability();
-  if (has_changed_) {
-    const Stamp pending = frames_.empty() ? end_stamp_ : frames_.front().stamp;
-    checkpoint_.set_pending_segment(pending.segment);
-    checkpoint_.set_pending_frame_index(pending.frame_index);
-    checkpoint_.set_sequence(checkpoint_.sequence() + 1);
-    const Stamp listed_end = protocol::get_unlisted_interval(checkpoint_.declaration()).begin;
-    const uint64_t listed_count =
-        std::ranges::lower_bound(frames_, listed_end, {}, &PendingFrame::stamp) - frames_.begin();
-    checkpoint_.set_unlisted_pending_frame_count(
-        checkpoint_.declaration().has_last_unlisted_frame() ? frames_.size() - listed_count : 0);
-  }
+  if (has_changed_) update_checkpoint();
   // For a finished take too: after a kill between two removals, the rest must show no loss.
   log_->append_checkpoint(frames_, checkpoint_, std::exchange(has_changed_, false));
   if (is_finished()) std::exchange(log_, nullptr)->remove_files();
+}
+
+void SpooledTake::force_checkpoint() {
+  if (!log_) return;
+  update_checkpoint();
+  log_->force_checkpoint(frames_, checkpoint_);
+}
+
+void SpooledTake::update_checkpoint() {
+  const Stamp pending = frames_.empty() ? end_stamp_ : frames_.front().stamp;
+  checkpoint_.set_pending_segment(pending.segment);
+  checkpoint_.set_pending_frame_index(pending.frame_index);
+  checkpoint_.set_sequence(checkpoint_.sequence() + 1);
+  const Stamp listed_end = protocol::get_unlisted_interval(checkpoint_.declaration()).begin;
+  const uint64_t listed_count =
+      std::ranges::lower_bound(frames_, listed_end, {}, &PendingFrame::stamp) - frames_.begin();
+  checkpoint_.set_unlisted_pending_frame_count(
+      checkpoint_.declaration().has_last_unlisted_frame() ? frames_.size() - listed_count : 0);
+  protocol::FrameRanges& muted = *checkpoint_.mutable_muted_ranges();
+  muted.erase(muted.begin(), std::ranges::find_if(muted, [&](const pb::FrameRange& range) {
+                return Stamp{range.segment(), range.first_frame_index() + range.frame_count()} >
+                       pending;
+              }));
 }
 
 void SpooledTake::list_working_set(WorkingSet& working_set) const {
@@ -357,7 +383,7 @@ void SpooledTake::settle_frame(PendingFrame& frame, bool is_saved) {
   frame.is_settled = true;
   --unsaved_count_;
   if (is_saved) ++totals_.saved_count;
-  if (observer_ == nullptr || (!is_saved && frame.is_muted)) return;
+  if (observer_ == nullptr || (!is_saved && is_muted(frame.stamp))) return;
   const Stamp stamp{frame.stamp.segment, frame.stamp.frame_index, checkpoint_.take_number()};
   is_saved ? observer_->on_frame_saved(stamp) : observer_->on_frame_abandoned(stamp);
 }

@@ -56,8 +56,8 @@ class SpooledTake {
   void close_take();
   /// A mixer has saved the frame, or with a declaration's stamp, the declaration.
   void mark_saved(Stamp stamp);
-  /// The newest `frame_count` frames were captured after a mute, so their refusal is no loss.
-  /// Returns how many of them the take holds.
+  /// The newest `frame_count` frames were captured after a mute or removal, so they are no loss,
+  /// after a kill too. Returns how many of them the take holds.
   size_t mark_muted_frames(size_t frame_count);
   /// The mixers will not save the frames added so far, nor the declaration if the take is closed.
   void release_for_upload() { release_frames(end_stamp_); }
@@ -105,6 +105,10 @@ class SpooledTake {
   }
   void add_missing_frames(const std::map<Stamp, std::string>& payloads);
   void settle_missing_frames(uint64_t lost_count);
+  [[nodiscard]] bool is_muted(Stamp stamp) const;
+  void update_checkpoint();
+  /// Call it after each change that a recovery cannot derive from the frames.
+  void force_checkpoint();
   void check_durability();
   void finish_listing(const pb::UploadResponse& response);
   PendingFrame* find_unsaved_frame(Stamp stamp);

@@ -18,8 +18,8 @@ constexpr size_t kMaxInlineCheckpointBytes = 1 << 10;
 constexpr size_t kMaxInlineCheckpointBacklog = 100;
 /// While a sync is pending, such a checkpoint is deferred until it adds at most this to each frame.
 constexpr size_t kMaxCheckpointBytesPerFrame = 16;
-/// With more unsynced checkpoints, the disk is over a second behind.
-constexpr size_t kMaxUnsyncedCheckpoints = 3;
+/// After this many checkpoint intervals, a sync has been pending for over a second.
+constexpr uint64_t kStallIntervalCount = 3;
 
 bool exceeds_inline_limits(const std::deque<PendingFrame>& frames,
                            const pb::SpoolCheckpoint& checkpoint) {
@@ -62,9 +62,11 @@ class LogCopy : public std::enable_shared_from_this<LogCopy> {
   /// Syncs the frames without `checkpoint`.
   void defer_checkpoint(const pb::SpoolCheckpoint& checkpoint);
   [[nodiscard]] bool has_deferred_checkpoint() const { return has_deferred_checkpoint_; }
-  [[nodiscard]] bool has_pending_sync() const { return unsynced_checkpoint_count_ > 0; }
+  [[nodiscard]] bool has_pending_sync() const { return !sync_interval_indexes_.empty(); }
+  void start_interval() { ++interval_index_; }
   [[nodiscard]] bool is_stalled() const {
-    return unsynced_checkpoint_count_ > kMaxUnsyncedCheckpoints;
+    return has_pending_sync() &&
+           interval_index_ >= sync_interval_indexes_.front() + kStallIntervalCount;
   }
   /// This copy need not keep the frames that `other` has synced.
   void skip_synced_frames(const LogCopy& other) { skipped_end_ = other.synced_end_; }
@@ -115,8 +117,9 @@ class LogCopy : public std::enable_shared_from_this<LogCopy> {
   Stamp skipped_end_;
   std::optional<uint64_t> synced_position_;
   uint64_t written_checkpoint_position_ = 0;
-  /// Includes deferred ones.
-  size_t unsynced_checkpoint_count_ = 0;
+  uint64_t interval_index_ = 0;
+  /// The interval of each unsynced checkpoint, deferred ones included.
+  std::deque<uint64_t> sync_interval_indexes_;
   uint64_t failure_count_ = 0;
   bool is_behind_ = false;
   bool has_marker_ = false;
@@ -204,7 +207,7 @@ void LogCopy::write_records(const std::deque<PendingFrame>& frames,
 }
 
 void LogCopy::start_append(const Append& append, std::string bytes, bool requires_sync) {
-  if (append.position) ++unsynced_checkpoint_count_;
+  if (append.position) sync_interval_indexes_.push_back(interval_index_);
   space_.storage
       .append_to_file(format_file_name(id_, append.file_index, is_volatile_), std::move(bytes),
                       requires_sync)
@@ -214,7 +217,7 @@ void LogCopy::start_append(const Append& append, std::string bytes, bool require
 }
 
 void LogCopy::finish_append(const Append& append, const Status& status) {
-  if (append.position) --unsynced_checkpoint_count_;
+  if (append.position) sync_interval_indexes_.pop_front();
   if (append.earlier_failure_count != failure_count_ || files_.empty()) return;
   if (!status) return handle_failure(status);
   if (!append.position) return;
@@ -317,6 +320,7 @@ void TakeLog::append_frames(const std::deque<PendingFrame>& frames,
 
 void TakeLog::append_checkpoint(const std::deque<PendingFrame>& frames,
                                 const pb::SpoolCheckpoint& checkpoint, bool has_changed) {
+  disk_copy_->start_interval();
   volatile_copy_->skip_synced_frames(*disk_copy_);
   for (LogCopy* copy : {volatile_copy_.get(), disk_copy_.get()}) {
     if (disk_copy_->has_pending_sync() && copy->can_defer_checkpoint(frames, checkpoint)) {
@@ -326,6 +330,12 @@ void TakeLog::append_checkpoint(const std::deque<PendingFrame>& frames,
     }
   }
   update_exit_record(checkpoint);
+}
+
+void TakeLog::force_checkpoint(const std::deque<PendingFrame>& frames,
+                               const pb::SpoolCheckpoint& checkpoint) {
+  for (LogCopy* copy : {volatile_copy_.get(), disk_copy_.get()})
+    copy->append_records(frames, &checkpoint);
 }
 
 void TakeLog::update_exit_record(const pb::SpoolCheckpoint& checkpoint) {

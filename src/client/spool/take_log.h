@@ -12,8 +12,6 @@ struct PendingFrame {
   Stamp stamp;
   /// Saved or given up, but kept until all earlier frames are.
   bool is_settled = false;
-  /// Its refusal is no loss.
-  bool is_muted = false;
   std::string payload;
 };
 
@@ -37,9 +35,12 @@ class TakeLog {
   /// Appends the newest frames to each copy whose last append succeeded. `checkpoint` counts them.
   void append_frames(const std::deque<PendingFrame>& frames, const pb::SpoolCheckpoint& checkpoint);
   /// Appends the frames that a copy lacks, as far as the space allows, then `checkpoint`, and
-  /// syncs. Unless `has_changed`, it skips a copy that is up to date.
+  /// syncs. Unless `has_changed`, it skips a copy that is up to date. Call it in each interval.
   void append_checkpoint(const std::deque<PendingFrame>& frames,
                          const pb::SpoolCheckpoint& checkpoint, bool has_changed);
+  /// The same at once and in any case, for a change that a recovery cannot derive from the frames.
+  void force_checkpoint(const std::deque<PendingFrame>& frames,
+                        const pb::SpoolCheckpoint& checkpoint);
   void remove_files();
   /// An error while neither copy keeps up, so that a kill would lose the newest frames.
   [[nodiscard]] Status check_durability() const;
