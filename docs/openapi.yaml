@@ -843,7 +843,7 @@ components:
           type: array
           items: {type: integer}
           description: The next few takes for which the client instance owes a declaration, ascending.
-        has_seat: {type: boolean, description: The instance still has its seat and can come to owe later takes.}
+        has_seat: {type: boolean, description: "The instance has its seat or can still get one, so it can come to owe later takes."}
         last_listed_take_number: {type: integer, description: "If not 0, the list covers only the takes up to this number."}
         missing_frame_count: {type: integer, description: How many of the request's counted_ranges the stem lacks.}
     RoomState:

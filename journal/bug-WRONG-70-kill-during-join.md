@@ -27,4 +27,12 @@ Tests: `OutageTest.UploadBeforeTheKilledRunsJoinCommitsDeclaresIt`, `UploadPermi
 A review found the same race for a run that had timed out and was killed during its resumption. A live run lists too, so its listing must cancel nothing: the client now sets `has_instance_ended`,
 and only that cancels a resumption. Test: `UploadPermissionTest.AListingCancelsAResumptionOnlyIfItsRunHasEnded`.
 
-**Remainder, by reading.** The library of 3f11dee7 does not send `has_instance_ended`, and 256 rejected commands evict the cancellation of the join.
+**Last two cases.** The library of 3f11dee7 does not send `has_instance_ended`, and 256 rejected commands evicted a cancellation. Both dropped a log while its run could still get a seat.
+The rule is now that `has_seat` stays set until the room has closed or has cancelled the run for good. Every library keeps its log while that field is set.
+
+- Cancellations have a list of their own, which drops nothing. Once it has 256, later logs stay until the room closes.
+- A run that has left or was replaced is cancelled too, because the list of ended runs drops its oldest.
+- A timed-out run that does not say that it has ended keeps its log, until its user joins again or the room closes.
+
+It costs one commit per run that lists without a seat, and at most 2 KiB of the record. A larger evicting list would only have made the bug rarer. Cancelling every resumption would have ended live sessions of 3f11dee7.
+Both tests of `UploadPermissionTest` above failed before, with 300 further cancellations and without the flag.

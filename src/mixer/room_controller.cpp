@@ -109,7 +109,7 @@ Future<Result<pb::RoomEvent>> RoomController::propose_command(
   }
   auto outcome = log_->propose_event(
       [decide, limit](const pb::RoomRecord& record) { return limit(decide(record)); }, command_id,
-      is_from_member);
+      is_from_member, request.cancels_join());
   return may_change_window ? await_saved_windows(std::move(outcome)) : outcome;
 }
 
@@ -325,11 +325,9 @@ bool RoomController::awaits_first_standby() const {
 
 bool RoomController::awaits_members() const {
   return get_room_time() < member_lease_end_ &&
-         std::ranges::any_of(
-             get_state().members(),
-             [this](const pb::Member& member) {
-               return !snapshot_.seats.at(member.seat_index()).silence;
-             });
+         std::ranges::any_of(get_state().members(), [this](const pb::Member& member) {
+           return !snapshot_.seats.at(member.seat_index()).silence;
+         });
 }
 
 void RoomController::set_epoch(protocol::Epoch epoch) {

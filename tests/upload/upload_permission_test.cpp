@@ -393,7 +393,7 @@ TEST_F(UploadPermissionTest, ListsAnOwedTakeAfterTakesWithoutASeat) {
   apply_command(pb::COMMAND_STOP);
   EXPECT_TRUE(list_undeclared_takes(ana, first_number).has_seat());
   world.run_for(protocol::kMemberTimeout + 5s);
-  EXPECT_FALSE(list_undeclared_takes(ana, first_number).has_seat());
+  EXPECT_EQ(world.wait_for(backend.get_room(take_id.room_id))->members_size(), 0);
   for (int count = 0; count < 40; ++count) {
     start_take();
     apply_command(pb::COMMAND_STOP);
@@ -626,6 +626,22 @@ TEST_F(UploadPermissionTest, AJoinThatArrivesAfterItsRunHasListedItsTakesIsRefus
   };
   bo.upload_token = request_grant(true)->upload_token();
   EXPECT_FALSE(list_undeclared_takes(bo, 1).has_seat());
+  // These listings exceed every list in the room's record. Those past the limit keep their logs.
+  int open_count = 0;
+  for (int index = 0; index < 300; ++index) {
+    pb::JoinRequest other_join = join;
+    other_join.set_instance_id(world.get_random()());
+    UploadingMember other{other_join.instance_id(), bo.ticket};
+    other.upload_token =
+        world
+            .wait_for(post_request<pb::JoinGrant>(
+                bo.ticket, api_client::make_post_request("/v1/member/join", other_join)))
+            ->upload_token();
+    world.run_for(500ms);
+    if (index % 50 == 0) join_room("ana");  // An empty room would close.
+    open_count += list_undeclared_takes(other, take_id.number).has_seat() ? 1 : 0;
+  }
+  EXPECT_EQ(open_count, 300 - 255);
   EXPECT_TRUE(request_grant(false).has_error(ErrorCode::kPermissionDenied));
   EXPECT_EQ(finish_take_after(1s).description().participants_size(), 1);
 }
@@ -640,7 +656,9 @@ TEST_F(UploadPermissionTest, AListingCancelsAResumptionOnlyIfItsRunHasEnded) {
     listing.set_has_instance_ended(has_instance_ended);
     const auto response = world.wait_for(
         post_request<pb::UploadResponse>(member.upload_token, make_upload_request(listing)));
-    ASSERT_TRUE(response && !response->has_seat());
+    ASSERT_TRUE(response);
+    // The library of 3f11dee7 never sets the flag, and keeps its log while has_seat is set.
+    EXPECT_EQ(response->has_seat(), !has_instance_ended);
     pb::JoinRequest join;
     join.set_is_resumption(true);
     join.set_instance_id(member.instance_id);

@@ -90,6 +90,8 @@ class TakeFollower final : public client::ClientObserver {
 
   void on_frame_saved(Stamp /*stamp*/) override { ++summary_.saved_frame_count; }
 
+  void on_spool_error(const Error& error) override { log_warning("{}", error.message); }
+
   void on_ended(const Status& status) override { end_.resolve(status ? status_ : status); }
 
   Scheduler& scheduler_;

@@ -53,6 +53,11 @@ bool has_instance_seat(const Result<VersionedRecord>& room, const pb::UploadClai
          !room->record.state().is_closed();
 }
 
+bool may_get_seat(const Result<VersionedRecord>& room, const pb::UploadClaims& claims) {
+  return room && !room->record.state().is_closed() &&
+         !mixer::is_join_cancelled(room->record, claims.user_id(), claims.instance_id());
+}
+
 pb::RoomCommandRequest make_member_request(const pb::UploadClaims& claims) {
   pb::RoomCommandRequest request;
   request.set_room_id(claims.room_id());
@@ -200,34 +205,32 @@ Future<Status> UploadApi::free_seat(pb::UploadClaims claims, uint64_t command_id
 
 Future<Result<VersionedRecord>> UploadApi::read_record_after_join(pb::UploadClaims claims,
                                                                   bool has_instance_ended) {
-  const auto may_resume = [&](const Result<VersionedRecord>& room) {
-    return room && has_instance_ended &&
-           mixer::may_instance_resume(room->record, claims.user_id(), claims.instance_id());
-  };
-  const auto may_join = [&](const Result<VersionedRecord>& room) {
-    return may_resume(room) ||
-           (room && mixer::may_instance_join(room->record, claims.user_id(), claims.instance_id()));
+  const auto needs_cancellation = [&](const Result<VersionedRecord>& room) {
+    return may_get_seat(room, claims) && !has_instance_seat(room, claims) &&
+           mixer::can_record_cancellation(room->record) &&
+           (has_instance_ended ||
+            mixer::get_current_instance_id(room->record, claims.user_id()) != claims.instance_id());
   };
   Result<VersionedRecord> room = co_await read_room_record(key_value_store_, claims.room_id());
-  if (!may_join(room)) co_return std::move(room);
+  if (!needs_cancellation(room)) co_return std::move(room);
   pb::RoomCommandRequest request = make_member_request(claims);
   request.set_cancels_join(true);
   request.mutable_command()->set_id(
-      mixer::get_cancellation_id(claims.user_id(), claims.instance_id(), may_resume(room)));
+      mixer::get_cancellation_id(claims.user_id(), claims.instance_id()));
   request.mutable_command()->set_kind(pb::COMMAND_SET_READY);
   std::ignore = co_await room_router_.send_command(request);
   room = co_await read_room_record(key_value_store_, claims.room_id());
-  if (!may_join(room)) co_return std::move(room);
+  if (!needs_cancellation(room)) co_return std::move(room);
   co_return Error{ErrorCode::kUnavailable, "a join of the app instance may still commit"};
 }
 
 ApiReply UploadApi::list_undeclared_takes(pb::UploadClaims claims, uint32_t after_number,
                                           bool has_instance_ended) {
-  // The seat is read first: if it is gone, every take that the instance owes has begun.
+  // The seat is read first: if it is gone for good, every take that the instance owes has begun.
   const auto room = co_await read_record_after_join(claims, has_instance_ended);
   if (!room && !room.has_error(ErrorCode::kNotFound)) co_return room.error();
   pb::UploadResponse response;
-  response.set_has_seat(has_instance_seat(room, claims));
+  response.set_has_seat(has_instance_seat(room, claims) || may_get_seat(room, claims));
   int read_count = 0;
   for (std::string page_token;;) {
     const Result<api::TakePage> page = co_await take_reader_.list_room_takes(

@@ -27,8 +27,9 @@ class UploadApi {
                                        const pb::UploadRequest& upload);
   /// Succeeds too if the instance has no seat.
   Future<Status> free_seat(pb::UploadClaims claims, uint64_t command_id);
-  /// Returns the room's record, once no first join of the instance can commit after it. With
-  /// `has_instance_ended`, no resumption can either.
+  /// Returns the room's record. It first cancels the joins of an instance without a seat, unless
+  /// the record has no space for that, or the instance may resume and `has_instance_ended` is
+  /// false.
   Future<Result<VersionedRecord>> read_record_after_join(pb::UploadClaims claims,
                                                          bool has_instance_ended);
   ApiReply list_undeclared_takes(pb::UploadClaims claims, uint32_t after_number,

@@ -228,7 +228,7 @@ Status check_instance(const pb::RoomRecord& record, const std::string& user_id,
   const bool has_ended = has_instance_ended(record, user_id, join.instance_id());
   if (!join.is_resumption() && (has_ended || has_timed_out))
     return make_denial("this app instance has joined before, and has left or been replaced");
-  if (is_join_cancelled(record, user_id, join.instance_id(), join.is_resumption()))
+  if (!has_ended && is_join_cancelled(record, user_id, join.instance_id()))
     return make_denial("this app instance has ended");
   if (has_timed_out) return {};
   if (join.is_resumption() && current_id != 0) return make_denial(kReplacedMessage);

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "mixer/commands/command_history.h"
 #include "protocol/instance_hash.h"
 #include "protocol/room_state.h"
 
@@ -11,6 +10,12 @@ namespace {
 
 /// Bounds each list. The oldest entry is dropped.
 constexpr int kMaxFormerInstances = 256;
+constexpr int kMaxCancellations = 256;
+
+bool has_cancellation(const pb::RoomRecord& record, uint64_t cancellation_id) {
+  const auto& ids = record.rejected_command_ids();
+  return std::count(ids.begin(), ids.end(), cancellation_id) > 0;
+}
 
 auto find_instance_entry(auto& entries, const std::string& user_id) {
   return std::ranges::find_if(
@@ -61,28 +66,22 @@ bool has_instance_ended(const pb::RoomRecord& record, const std::string& user_id
          0;
 }
 
-uint64_t get_cancellation_id(const std::string& user_id, uint64_t instance_id, bool is_resumption) {
-  return protocol::hash_instance(user_id, instance_id) + (is_resumption ? 1 : 0);
+uint64_t get_cancellation_id(const std::string& user_id, uint64_t instance_id) {
+  return protocol::hash_instance(user_id, instance_id);
+}
+
+bool can_record_cancellation(const pb::RoomRecord& record) {
+  return record.rejected_command_ids_size() < kMaxCancellations;
+}
+
+void record_cancellation(pb::RoomRecord& record, uint64_t cancellation_id) {
+  if (can_record_cancellation(record) && !has_cancellation(record, cancellation_id))
+    record.add_rejected_command_ids(cancellation_id);
 }
 
 bool is_join_cancelled(const pb::RoomRecord& record, const std::string& user_id,
-                       uint64_t instance_id, bool is_resumption) {
-  return find_rejection(record, get_cancellation_id(user_id, instance_id, is_resumption), true)
-      .has_value();
-}
-
-bool may_instance_join(const pb::RoomRecord& record, const std::string& user_id,
                        uint64_t instance_id) {
-  return !record.state().is_closed() && get_current_instance_id(record, user_id) != instance_id &&
-         !has_instance_ended(record, user_id, instance_id) &&
-         !is_join_cancelled(record, user_id, instance_id, false);
-}
-
-bool may_instance_resume(const pb::RoomRecord& record, const std::string& user_id,
-                         uint64_t instance_id) {
-  const auto* entry = find_timed_out_instance(record, user_id);
-  return !record.state().is_closed() && entry != nullptr && entry->instance_id() == instance_id &&
-         !is_join_cancelled(record, user_id, instance_id, true);
+  return has_cancellation(record, get_cancellation_id(user_id, instance_id));
 }
 
 uint64_t get_current_instance_id(const pb::RoomRecord& record, const std::string& user_id) {

@@ -17,21 +17,18 @@ const pb::RoomRecord::TimedOutInstance* find_timed_out_instance(const pb::RoomRe
 bool has_instance_ended(const pb::RoomRecord& record, const std::string& user_id,
                         uint64_t instance_id);
 
-/// The command id of a RoomCommandRequest with cancels_join. With `is_resumption` it cancels the
-/// resumption of a run that has timed out, and otherwise the run's first join.
-uint64_t get_cancellation_id(const std::string& user_id, uint64_t instance_id, bool is_resumption);
+/// The command id of a RoomCommandRequest with cancels_join.
+uint64_t get_cancellation_id(const std::string& user_id, uint64_t instance_id);
 
-/// True if the room has recorded the request with get_cancellation_id().
+/// False once the record has its maximum of cancellations. It never drops one.
+bool can_record_cancellation(const pb::RoomRecord& record);
+
+/// Does nothing unless can_record_cancellation().
+void record_cancellation(pb::RoomRecord& record, uint64_t cancellation_id);
+
+/// True if no join or resumption of the run can commit after `record`.
 bool is_join_cancelled(const pb::RoomRecord& record, const std::string& user_id,
-                       uint64_t instance_id, bool is_resumption);
-
-/// False once a first join of the run can no longer commit after `record`.
-bool may_instance_join(const pb::RoomRecord& record, const std::string& user_id,
                        uint64_t instance_id);
-
-/// True if the run has timed out, and its resumption can commit after `record`.
-bool may_instance_resume(const pb::RoomRecord& record, const std::string& user_id,
-                         uint64_t instance_id);
 
 /// Returns the id of the user's run that has a seat or may resume, or 0.
 uint64_t get_current_instance_id(const pb::RoomRecord& record, const std::string& user_id);

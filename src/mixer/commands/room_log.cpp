@@ -4,6 +4,7 @@
 #include "cluster/keys.h"
 #include "mixer/commands/command_history.h"
 #include "mixer/commands/command_rules.h"
+#include "mixer/commands/former_instances.h"
 #include "mixer/commands/record_erasure.h"
 
 namespace cuckoo::mixer {
@@ -78,13 +79,13 @@ Future<Status> RoomLog::establish_record(cluster::Revision revision,
 }
 
 Future<Result<pb::RoomEvent>> RoomLog::propose_event(Proposal proposal, uint64_t command_id,
-                                                     bool is_from_member) {
+                                                     bool is_from_member, bool cancels_join) {
   const Promise<Result<pb::RoomEvent>> promise;
   if (requests_.size() >= kMaxQueuedRequests) drop_retried_request(command_id);
   if (requests_.size() >= kMaxQueuedRequests) {
     promise.resolve(Error{ErrorCode::kRateLimited, "too many commands are waiting in this room"});
   } else {
-    requests_.push_back({std::move(proposal), command_id, is_from_member, promise});
+    requests_.push_back({std::move(proposal), command_id, is_from_member, cancels_join, promise});
     run_writer();
   }
   return promise.get_future();
@@ -333,7 +334,9 @@ void RoomLog::fill_batch(pb::RoomRecord& draft) {
        requests_.pop_front()) {
     Request& request = batch_.emplace_back(std::move(requests_.front()));
     request.decision = request.proposal(draft);
-    if (is_rejected_by_state(request.decision)) {
+    if (is_rejected_by_state(request.decision) && request.cancels_join) {
+      record_cancellation(draft, request.command_id);
+    } else if (is_rejected_by_state(request.decision)) {
       pb::RoomRecord::PastCommand rejection;
       rejection.set_id(request.command_id);
       rejection.set_tick(get_tick_at(owner_->get_room_time()));
@@ -529,6 +532,7 @@ Future<Status> RoomLog::commit_and_announce(pb::RoomRecord draft) {
       co_await environment_.scheduler.sleep_for(*fixed_notice_period - kMaxNoticePeriod);
       if (is_superseded()) break;
     }
+    *record_.mutable_rejected_command_ids() = draft.rejected_command_ids();
     *record_.mutable_rejected_commands() = draft.rejected_commands();
     unannounced_epoch_.reset();
     adopt_record(std::move(draft));

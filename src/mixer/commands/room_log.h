@@ -74,9 +74,11 @@ class RoomLog : public std::enable_shared_from_this<RoomLog> {
   /// Writes the record, and claims it, if its revision in etcd is still `revision` (0: absent).
   /// `attachment` is part of that commit.
   Future<Status> establish_record(cluster::Revision revision, cluster::Transaction attachment);
-  /// A rejection is recorded under `command_id`, unless that is 0.
+  /// A rejection is recorded under `command_id`, unless that is 0, and with `cancels_join` for
+  /// good.
   Future<Result<pb::RoomEvent>> propose_event(Proposal proposal, uint64_t command_id = 0,
-                                              bool is_from_member = false);
+                                              bool is_from_member = false,
+                                              bool cancels_join = false);
   /// On the primary: reads the record again and claims it.
   void reclaim_record();
   /// The record's commands remain under a lease of `shared_lease`, for their retries.
@@ -115,6 +117,7 @@ class RoomLog : public std::enable_shared_from_this<RoomLog> {
     Proposal proposal;
     uint64_t command_id = 0;
     bool is_from_member = false;
+    bool cancels_join = false;
     Promise<Result<pb::RoomEvent>> promise;
     Result<pb::RoomEvent> decision;
     /// It was part of a claim that may have committed just before another mixer's write.
