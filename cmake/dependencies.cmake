@@ -15,7 +15,7 @@ endif()
 
 find_package(CLI11 REQUIRED)
 find_package(GTest REQUIRED)
-foreach(package ogg samplerate sndfile rocksdb libbpf libhwy libnghttp2 libpcap libxdp tomlplusplus
+foreach(package ogg samplerate sndfile rocksdb libbpf libhwy libnghttp2 libpcap libqrencode libxdp tomlplusplus
                 gnutls libnghttp3 libngtcp2 libngtcp2_crypto_gnutls libseccomp)
   pkg_check_modules(${package} REQUIRED IMPORTED_TARGET ${package})
 endforeach()

@@ -109,6 +109,89 @@ paths:
           description: Created
           content: {application/json: {schema: {$ref: "#/components/schemas/Ticket"}}}
         default: {$ref: "#/components/responses/Error"}
+  /v1/rooms/{room_id}/invitations:
+    post:
+      operationId: create_invitation
+      summary: Create a link with which anyone joins the room in one role
+      parameters:
+        - $ref: "#/components/parameters/RoomId"
+        - $ref: "#/components/parameters/IdempotencyKey"
+      requestBody:
+        content: {application/json: {schema: {$ref: "#/components/schemas/NewInvitation"}}}
+      responses:
+        "201":
+          description: Created
+          content: {application/json: {schema: {$ref: "#/components/schemas/Invitation"}}}
+        default: {$ref: "#/components/responses/Error"}
+    get:
+      operationId: list_invitations
+      summary: List the room's valid invitations
+      parameters:
+        - $ref: "#/components/parameters/RoomId"
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {$ref: "#/components/schemas/InvitationList"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/member/invitations:
+    post:
+      operationId: create_member_invitation
+      summary: Invite singers or listeners, as a host who came by an invitation
+      security: [Ticket: []]
+      parameters:
+        - $ref: "#/components/parameters/IdempotencyKey"
+      requestBody:
+        content: {application/json: {schema: {$ref: "#/components/schemas/NewInvitation"}}}
+      responses:
+        "201":
+          description: Created
+          content: {application/json: {schema: {$ref: "#/components/schemas/Invitation"}}}
+        default: {$ref: "#/components/responses/Error"}
+    get:
+      operationId: list_member_invitations
+      summary: List the invitations for singers and listeners, as such a host
+      security: [Ticket: []]
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {$ref: "#/components/schemas/InvitationList"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/member/takes/{take_id}/links:
+    post:
+      operationId: create_member_link
+      summary: Sign a link to a take that was stopped after the guest came
+      security: [Ticket: []]
+      parameters:
+        - $ref: "#/components/parameters/TakeId"
+      requestBody:
+        content: {application/json: {schema: {$ref: "#/components/schemas/NewLink"}}}
+      responses:
+        "201":
+          description: Created
+          content: {application/json: {schema: {$ref: "#/components/schemas/Link"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/invitation:
+    get:
+      operationId: get_invitation
+      summary: Show the invitation if it is valid
+      security: [InvitationToken: []]
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {$ref: "#/components/schemas/Invitation"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/invitation/guests:
+    post:
+      operationId: create_guest
+      summary: Assign a user id to a guest, and issue the guest's ticket
+      security: [InvitationToken: []]
+      requestBody:
+        content: {application/json: {schema: {$ref: "#/components/schemas/NewGuest"}}}
+      responses:
+        "201":
+          description: Created
+          content: {application/json: {schema: {$ref: "#/components/schemas/Guest"}}}
+        default: {$ref: "#/components/responses/Error"}
   /v1/rooms/{room_id}/commands:
     post:
       operationId: send_command
@@ -363,7 +446,8 @@ paths:
 components:
   securitySchemes:
     ApiKey: {type: http, scheme: bearer, description: The api_key of client.toml.}
-    Ticket: {type: http, scheme: bearer, description: From create_ticket.}
+    Ticket: {type: http, scheme: bearer, description: From create_ticket or create_guest.}
+    InvitationToken: {type: http, scheme: bearer, description: From create_invitation.}
     UploadToken: {type: http, scheme: bearer, description: From join_room.}
     LinkToken: {type: apiKey, in: query, name: token, description: From create_link.}
 
@@ -718,10 +802,14 @@ components:
         flag: {type: boolean, description: "For set_ready, set_muted and leave."}
         gain_db: {type: number, minimum: -40, maximum: 12}
         take_number: {type: integer, description: Set only by mixers.}
+        new_invitation: {$ref: "#/components/schemas/NewInvitation"}
+        invitation_id: {type: integer, description: For revoke_invitation.}
+        revokes_invitation: {type: boolean, description: "For remove: also revokes the invitation by which the user came."}
     CommandKind:
       type: string
       enum: [play, pause, seek, stop, join, leave, remove, close, set_song, set_ready, set_muted,
-             set_gain, place, seal_take, finish_take, erase_user, lift_fence]
+             set_gain, place, seal_take, finish_take, erase_user, lift_fence, invite,
+             revoke_invitation]
     RoomEvent:
       type: object
       required: [sequence]
@@ -775,6 +863,7 @@ components:
         gain_db: {type: number}
         is_ready: {type: boolean}
         is_name_public: {type: boolean, description: The ticket gave the name.}
+        invitation_id: {type: integer, description: Set for a guest.}
     Placement:
       type: object
       required: [epoch, mixers]
@@ -1007,6 +1096,38 @@ components:
         frame_count: {type: integer}
     Empty:
       type: object
+    NewInvitation:
+      type: object
+      properties:
+        role: {$ref: "#/components/schemas/Role", default: singer}
+        expires_in_s: {type: integer, minimum: 1, maximum: 604800, default: 86400}
+    Invitation:
+      type: object
+      required: [invitation_id, room_id, role, expires_unix_ms, token, page_path]
+      properties:
+        invitation_id: {type: integer}
+        room_id: {$ref: "#/components/schemas/Id"}
+        role: {$ref: "#/components/schemas/Role"}
+        expires_unix_ms: {type: integer, format: int64}
+        token: {type: string}
+        page_path: {type: string, description: "The room page, relative to any coordinator."}
+    InvitationList:
+      type: object
+      required: [invitations]
+      properties:
+        invitations: {type: array, items: {$ref: "#/components/schemas/Invitation"}}
+    NewGuest:
+      type: object
+      required: [name]
+      properties:
+        name: {type: string, description: "1 to 128 bytes, not blank, without control characters."}
+    Guest:
+      type: object
+      required: [user_id, ticket, expires_unix_ms]
+      properties:
+        user_id: {type: string}
+        ticket: {type: string}
+        expires_unix_ms: {type: integer, format: int64}
     NewLink:
       type: object
       properties:

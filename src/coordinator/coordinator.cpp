@@ -7,6 +7,7 @@
 #include "coordinator/downloads/take_api.h"
 #include "coordinator/http/cluster_api.h"
 #include "coordinator/http/request_forwarder.h"
+#include "coordinator/rooms/invitation_api.h"
 #include "coordinator/rooms/room_api.h"
 #include "coordinator/uploads/upload_api.h"
 #include "web/assets.h"
@@ -44,13 +45,17 @@ class CoordinatorService final : public Coordinator {
                      [this] { return is_overloaded(); }),
         room_api_(confirmation_.get_environment(), authenticator_, admission_, room_router_, index_,
                   monitor_, feed_),
-        take_api_(environment.scheduler, authenticator_, room_eraser_, *store_, take_reader_),
+        member_reader_(confirmation_.get_environment()),
+        invitation_api_(confirmation_.get_environment(), authenticator_, room_api_, member_reader_),
+        take_api_(environment.scheduler, authenticator_, room_eraser_, *store_, take_reader_,
+                  member_reader_),
         download_api_(environment.scheduler, take_reader_, std::move(options.render_workers)),
         upload_api_(environment.scheduler, confirmation_, take_reader_, *store_, room_router_,
                     options.max_overrun),
         api_router_(environment.scheduler, authenticator_, environment.etcd_guard, confirmation_) {
     cluster_api_.add_routes(api_router_);
     room_api_.add_routes(api_router_);
+    invitation_api_.add_routes(api_router_);
     take_api_.add_routes(api_router_);
     download_api_.add_routes(api_router_);
     upload_api_.add_routes(api_router_);
@@ -149,6 +154,8 @@ class CoordinatorService final : public Coordinator {
   TakeReader take_reader_;
   ClusterApi cluster_api_;
   RoomApi room_api_;
+  MemberReader member_reader_;
+  InvitationApi invitation_api_;
   TakeApi take_api_;
   DownloadApi download_api_;
   UploadApi upload_api_;

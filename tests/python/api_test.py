@@ -13,6 +13,7 @@ from array import array
 from contextlib import ExitStack, closing
 from typing import Any
 
+from invitation_checks import check_guests, check_invite_command
 from local_cluster import OPERATIONS, SPECIFICATION, start_cluster, wait_until
 from protocol_client import capture_pb2
 from singing import join_room, run_clients
@@ -39,6 +40,8 @@ class ApiTest(unittest.TestCase):
         self.check_link_hides_user_ids()
         self.check_erasure()
         self.check_user_id_is_gone(cursor)
+        check_invite_command(self, self.cluster)
+        check_guests(self, self.cluster)
         self.check_retirement()
         self.assertEqual(len(self.call_api("list_certificate_hashes")["sha256"]), 3)
         self.assertEqual(self.cluster.succeeded_operations, set(OPERATIONS))

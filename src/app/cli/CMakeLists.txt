@@ -13,4 +13,5 @@ target_link_libraries(cuckoo PRIVATE
   cuckoo_emulation_link
   cuckoo_platform
   cuckoo_spool_directory
-  nlohmann_json::nlohmann_json)
+  nlohmann_json::nlohmann_json
+  PkgConfig::libqrencode)

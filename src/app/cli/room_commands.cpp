@@ -4,6 +4,7 @@
 #include <cmath>
 
 #include "app/cli/api_connection.h"
+#include "app/cli/enum_option.h"
 #include "base/text.h"
 #include "protocol/room_state.h"
 
@@ -12,21 +13,6 @@ namespace {
 
 std::string format_position(uint32_t frame_index) {
   return fmt::format("{:.2f} s", to_seconds(kFrameDuration * frame_index));
-}
-
-/// Adds an option whose values are the API's names of `Enum`.
-template <typename Enum>
-void add_enum_option(CLI::App& command, const std::string& name, const std::string& description,
-                     const std::function<void(Enum)>& set_value) {
-  std::map<std::string, Enum> values;
-  const auto& type = *google::protobuf::GetEnumDescriptor<Enum>();
-  for (int index = 0; index < type.value_count(); ++index) {
-    values[api::format_enum(*type.value(index))] = static_cast<Enum>(type.value(index)->number());
-  }
-  command
-      .add_option_function<std::string>(
-          name, [=](const std::string& text) { set_value(values.at(text)); }, description)
-      ->check(CLI::IsMember(values));
 }
 
 std::string describe_primary(const api::Room& room) {
@@ -176,6 +162,7 @@ void register_room_commands(CLI::App& app, Context& context) {
                                                       print_room);
                       });
   register_ticket_command(room, context);
+  register_invitation_commands(room, context);
   register_playback_commands(room, context);
 }
 

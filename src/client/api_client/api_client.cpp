@@ -79,6 +79,17 @@ Future<Result<api::Ticket>> ApiClient::create_ticket(RoomId room_id, const api::
       make_post_request(get_room_path(room_id) + "/tickets", ticket));
 }
 
+Future<Result<api::Invitation>> ApiClient::create_invitation(RoomId room_id,
+                                                             const pb::NewInvitation& invitation) {
+  http::Request request = make_post_request(get_room_path(room_id) + "/invitations", invitation);
+  request.headers["idempotency-key"] = fmt::format("{:016x}", random_());
+  return pool_.call_api<api::Invitation>(std::move(request));
+}
+
+Future<Result<api::InvitationList>> ApiClient::list_invitations(RoomId room_id) {
+  return pool_.call_api<api::InvitationList>({.target = get_room_path(room_id) + "/invitations"});
+}
+
 Future<Result<pb::RoomEvent>> ApiClient::send_command(RoomId room_id, pb::Command command) {
   if (command.id() == 0) command.set_id(random_() | 1);
   return pool_.call_api<pb::RoomEvent>(

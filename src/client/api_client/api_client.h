@@ -26,6 +26,9 @@ class ApiClient {
   Future<Result<api::Room>> get_room(RoomId room_id);
   Future<Result<std::vector<api::Room>>> list_rooms();
   Future<Result<api::Ticket>> create_ticket(RoomId room_id, const api::NewTicket& ticket);
+  Future<Result<api::Invitation>> create_invitation(RoomId room_id,
+                                                    const pb::NewInvitation& invitation);
+  Future<Result<api::InvitationList>> list_invitations(RoomId room_id);
   /// Assigns command.id if it is 0. Any error but kUnknownOutcome is a rejection.
   Future<Result<pb::RoomEvent>> send_command(RoomId room_id, pb::Command command);
   /// Waits up to `wait_s` seconds for events after `cursor`. An empty cursor means from now.

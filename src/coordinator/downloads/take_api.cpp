@@ -23,15 +23,27 @@ Result<http::Response> make_frames_response(const ApiRequest& request, Result<st
                         .body = std::move(*page)};
 }
 
+/// A link to a take that is recording would outlast the guest's removal from that take.
+Status check_guest_link(const pb::RoomRecord& record, const pb::TicketClaims& ticket,
+                        TakeId take_id) {
+  if (ticket.invitation_id() == 0 || take_id.room_id != ticket.room_id())
+    return Error{ErrorCode::kPermissionDenied,
+                 "only a guest of the take's room may ask for a link"};
+  if (take_id.number == record.state().take_number() || take_id.number > record.state().sequence())
+    return Error{ErrorCode::kConflict, "the take has not been stopped"};
+  return {};
+}
+
 }  // namespace
 
 TakeApi::TakeApi(Scheduler& scheduler, const Authenticator& authenticator, RoomEraser& room_eraser,
-                 store::StoreClient& store, TakeReader& reader)
+                 store::StoreClient& store, TakeReader& reader, MemberReader& member_reader)
     : scheduler_(scheduler),
       authenticator_(authenticator),
       room_eraser_(room_eraser),
       store_(store),
       reader_(reader),
+      member_reader_(member_reader),
       frame_reads_(scheduler, kMaxConcurrentFrameReads) {}
 
 void TakeApi::add_routes(ApiRouter& router) {
@@ -50,6 +62,11 @@ void TakeApi::add_routes(ApiRouter& router) {
                     Access::kApiKeyOrLink});
   router.add_route({"DELETE", "/v1/takes/{take_id}", bind(&TakeApi::delete_take)});
   router.add_route({"POST", "/v1/takes/{take_id}/links", bind(&TakeApi::create_link)});
+  router.add_route({"POST",
+                    "/v1/member/takes/{take_id}/links",
+                    bind(&TakeApi::create_link),
+                    {},
+                    Access::kTicket});
   router.add_route({"GET",
                     "/v1/takes/{take_id}/frames",
                     bind(&TakeApi::list_frames),
@@ -142,8 +159,16 @@ ApiReply TakeApi::create_link(ApiRequest request) {
       "expires_in_s", body->has_expires_in_s() ? body->expires_in_s() : kDefaultLinkSeconds, 1,
       kMaxLinkSeconds);
   if (!seconds) co_return seconds.error();
+  if (request.ticket) {
+    const Result<pb::RoomRecord> record = co_await member_reader_.read_room(*request.ticket);
+    const Status status =
+        record ? check_guest_link(*record, *request.ticket, request.take_id) : record.error();
+    if (!status) co_return status.error();
+  }
   const Result<api::Take> take = co_await reader_.get_take(request.take_id);
   if (!take) co_return take.error();
+  if (request.ticket && take->description().stop_sequence() <= request.ticket->issued_sequence())
+    co_return Error{ErrorCode::kPermissionDenied, "the take had ended before the guest came"};
   api::Link link;
   link.set_expires_unix_ms(to_unix_ms(scheduler_.get_wall_time() + *seconds * 1s));
   link.set_token(authenticator_.issue_link(request.take_id, link.expires_unix_ms()));

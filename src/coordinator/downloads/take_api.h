@@ -3,6 +3,7 @@
 #include "base/semaphore.h"
 #include "coordinator/downloads/take_reader.h"
 #include "coordinator/http/api_router.h"
+#include "coordinator/rooms/member_reader.h"
 #include "coordinator/rooms/room_eraser.h"
 
 namespace cuckoo::coordinator {
@@ -11,7 +12,7 @@ namespace cuckoo::coordinator {
 class TakeApi {
  public:
   TakeApi(Scheduler& scheduler, const Authenticator& authenticator, RoomEraser& room_eraser,
-          store::StoreClient& store, TakeReader& reader);
+          store::StoreClient& store, TakeReader& reader, MemberReader& member_reader);
 
   void add_routes(ApiRouter& router);
 
@@ -30,6 +31,7 @@ class TakeApi {
   RoomEraser& room_eraser_;
   store::StoreClient& store_;
   TakeReader& reader_;
+  MemberReader& member_reader_;
   Semaphore frame_reads_;
 };
 

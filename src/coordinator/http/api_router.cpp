@@ -98,6 +98,16 @@ Status check_text_size(std::string_view name, std::string_view text, size_t max_
                fmt::format("{} must have 1 to {} bytes, not {}", name, max_bytes, text.size())};
 }
 
+Status check_display_text(std::string_view name, std::string_view text, size_t max_bytes) {
+  if (Status status = check_text_size(name, text, max_bytes); !status) return status;
+  const auto is_control = [](uint8_t byte) { return std::iscntrl(byte) != 0; };
+  if (text.find_first_not_of(' ') != std::string_view::npos &&
+      std::ranges::none_of(text, is_control))
+    return {};
+  return Error{ErrorCode::kInvalidArgument,
+               fmt::format("{} must not be blank or have a control character", name)};
+}
+
 std::string ApiRequest::get_text(const std::string& name) const {
   const auto entry = query.find(name);
   return entry == query.end() ? "" : entry->second;
@@ -163,8 +173,8 @@ Future<http::Response> ApiRouter::run_handler(Entry& entry, Result<ApiRequest> r
              auto refusal = preconditions.check_request()) {
     result = std::move(*refusal);
   } else {
-    const bool has_api_key =
-        !request->ticket && !request->upload_claims && !request->query.contains("token");
+    const bool has_api_key = !request->ticket && !request->upload_claims &&
+                             !request->invitation_claims && !request->query.contains("token");
     const auto forwarded =
         entry.route.needs_index && forwarder_ ? forwarder_(request->http) : std::nullopt;
     ApiReply reply = forwarded ? *forwarded : call_handler(entry.route, std::move(*request));
@@ -238,6 +248,12 @@ Status ApiRouter::authenticate_request(Access access, ApiRequest& request) const
   if (access == Access::kUploadToken) {
     return assign_result(authenticator_.verify_upload_token(request.http.headers),
                          request.upload_claims.emplace());
+  }
+  if (access == Access::kInvitation) {
+    const Status status = assign_result(authenticator_.verify_invitation(request.http.headers),
+                                        request.invitation_claims.emplace());
+    request.room_id = request.invitation_claims->room_id();
+    return status;
   }
   if (access != Access::kTicket && access != Access::kCommandTicket)
     return authenticator_.verify_api_key(request.http.headers);

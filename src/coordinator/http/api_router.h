@@ -15,6 +15,8 @@ inline constexpr size_t kMaxIdempotencyKeyBytes = 255;
 
 /// These fail with kInvalidArgument and a message that contains `name`.
 Status check_text_size(std::string_view name, std::string_view text, size_t max_bytes);
+/// Also refuses text that is blank or has a control character.
+Status check_display_text(std::string_view name, std::string_view text, size_t max_bytes);
 Result<int64_t> check_range(std::string_view name, std::optional<int64_t> value, int64_t minimum,
                             int64_t maximum);
 
@@ -29,7 +31,8 @@ struct ApiRequest {
   std::string idempotency_key;
   std::optional<pb::TicketClaims> ticket;
   std::optional<pb::UploadClaims> upload_claims;
-  RoomId room_id = 0;  ///< Also set from a ticket.
+  std::optional<pb::InvitationClaims> invitation_claims;
+  RoomId room_id = 0;  ///< Also set from a ticket or an invitation.
   TakeId take_id;
   uint32_t revision = 0;  ///< Of the take, from the query. 0 stands for the newest.
   MemberId member_id = 0;
@@ -60,7 +63,7 @@ struct ApiRequest {
 using ApiReply = Future<Result<http::Response>>;
 
 /// With kCommandTicket, the room's primary checks the ticket's expiry.
-enum class Access { kApiKey, kTicket, kCommandTicket, kApiKeyOrLink, kUploadToken };
+enum class Access { kApiKey, kTicket, kCommandTicket, kApiKeyOrLink, kUploadToken, kInvitation };
 
 struct Route {
   std::string method;

@@ -4,11 +4,10 @@
 
 #include <algorithm>
 
-#include "coordinator/coordinator.pb.h"
-
 namespace cuckoo::coordinator {
 namespace {
 
+constexpr std::string_view kInvitationLabel = "cuckoo invitation 1";
 constexpr std::string_view kLinkLabel = "cuckoo link 1";
 constexpr std::string_view kUploadLabel = "cuckoo upload 1";
 
@@ -35,6 +34,10 @@ Authenticator::Authenticator(const Scheduler& scheduler, const CoordinatorOption
 
 std::string Authenticator::issue_ticket(const pb::TicketClaims& claims) const {
   return protocol::issue_ticket(secrets_.front(), claims);
+}
+
+std::string Authenticator::issue_invitation(const pb::InvitationClaims& claims) const {
+  return protocol::sign_token(secrets_.front(), kInvitationLabel, claims.SerializeAsString());
 }
 
 std::string Authenticator::issue_link(TakeId take_id, int64_t expires_unix_ms) const {
@@ -73,6 +76,17 @@ Result<pb::TicketClaims> Authenticator::verify_ticket(const http::Headers& heade
         return static_cast<bool>(protocol::verify_ticket(secret, *token));
       });
   return protocol::verify_ticket(*signer, *token);
+}
+
+Result<pb::InvitationClaims> Authenticator::verify_invitation(const http::Headers& headers) const {
+  const Result<std::string> token = get_bearer_token(headers, "INVITATION_TOKEN");
+  if (!token) return token.error();
+  pb::InvitationClaims claims;
+  if (!parse_token(kInvitationLabel, *token, claims))
+    return Error{ErrorCode::kUnauthenticated, "the invitation was not issued by this cluster"};
+  if (to_unix_ms(scheduler_.get_wall_time()) >= claims.invitation().expires_unix_ms())
+    return Error{ErrorCode::kUnauthenticated, "the invitation has expired"};
+  return claims;
 }
 
 Status Authenticator::verify_link(std::string_view token, TakeId take_id) const {

@@ -3,17 +3,20 @@
 #include "base/ids.h"
 #include "base/scheduler.h"
 #include "coordinator/coordinator.h"
+#include "coordinator/coordinator.pb.h"
 #include "protocol/capture.pb.h"
 #include "protocol/ticket.h"
 
 namespace cuckoo::coordinator {
 
-/// Issues and verifies the API's credentials: the API key, tickets, take links and upload tokens.
+/// Issues and verifies the API's credentials: the API key, tickets, invitations, take links and
+/// upload tokens.
 class Authenticator {
  public:
   Authenticator(const Scheduler& scheduler, const CoordinatorOptions& options);
 
   [[nodiscard]] std::string issue_ticket(const pb::TicketClaims& claims) const;
+  [[nodiscard]] std::string issue_invitation(const pb::InvitationClaims& claims) const;
   [[nodiscard]] std::string issue_link(TakeId take_id, int64_t expires_unix_ms) const;
   /// The token does not expire: each take limits the stamps and the period that it covers.
   [[nodiscard]] std::string issue_upload_token(const pb::TicketClaims& ticket, uint64_t instance_id,
@@ -22,6 +25,8 @@ class Authenticator {
   Status verify_api_key(const http::Headers& headers) const;
   /// Does not check the expiry.
   Result<pb::TicketClaims> verify_ticket(const http::Headers& headers) const;
+  /// Does not check whether it is revoked.
+  Result<pb::InvitationClaims> verify_invitation(const http::Headers& headers) const;
   /// Fails with kPermissionDenied if the link is valid, but for another take.
   Status verify_link(std::string_view token, TakeId take_id) const;
   Result<pb::UploadClaims> verify_upload_token(const http::Headers& headers) const;

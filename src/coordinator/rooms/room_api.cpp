@@ -17,7 +17,7 @@ constexpr int kRoomCommandsPerSecond = 30;
 constexpr int kBurstSeconds = 2;
 
 constexpr int64_t kMinSeats = 2;
-constexpr int64_t kDefaultTicketSeconds = 12h / 1s;
+constexpr int64_t kDefaultTicketSeconds = kDefaultTicketLifetime / 1s;
 constexpr int64_t kMaxTicketSeconds = 7 * 24h / 1s;
 /// Below the API client's hedge delay.
 constexpr Duration kRoomStatusTimeout = 300ms;
@@ -65,6 +65,9 @@ Status check_command_kind(pb::CommandKind kind) {
     case pb::COMMAND_LIFT_FENCE:
       return Error{ErrorCode::kInvalidArgument,
                    fmt::format("body.kind {} is issued only by mixers", api::format_enum(kind))};
+    case pb::COMMAND_INVITE:
+      return Error{ErrorCode::kInvalidArgument,
+                   "body.kind invite is issued by a POST to the room's invitations"};
     default:
       return {};
   }
@@ -255,22 +258,27 @@ ApiReply RoomApi::send_command(ApiRequest request) {
   if (!command) co_return command.error();
   const Result<uint64_t> instance_id = read_instance_id(request, *command);
   if (!instance_id) co_return instance_id.error();
-  Status status = check_command_kind(command->kind());
-  if (status) status = limit_command_rate(request);
-  if (!status) co_return status.error();
-  if (command->id() == 0) {
-    command->set_id(
+  if (const Status status = check_command_kind(command->kind()); !status) co_return status.error();
+  const Result<pb::RoomEvent> event = co_await submit_command(request, *command, *instance_id);
+  if (!event) co_return event.error();
+  co_return api::make_json_response(*event);
+}
+
+Future<Result<pb::RoomEvent>> RoomApi::submit_command(const ApiRequest& request,
+                                                      pb::Command command, uint64_t instance_id) {
+  if (const Status status = limit_command_rate(request); !status)
+    return make_ready_future<Result<pb::RoomEvent>>(status.error());
+  if (command.id() == 0) {
+    command.set_id(
         (request.idempotency_key.empty() ? environment_.random() : derive_command_id(request)) | 1);
   }
   pb::RoomCommandRequest mixer_request;
   mixer_request.set_room_id(request.room_id);
-  mixer_request.set_instance_id(*instance_id);
+  mixer_request.set_instance_id(instance_id);
   mixer_request.set_coordinator_unix_ms(to_unix_ms(environment_.scheduler.get_wall_time()));
-  *mixer_request.mutable_command() = std::move(*command);
+  *mixer_request.mutable_command() = std::move(command);
   if (request.ticket) *mixer_request.mutable_issuer() = *request.ticket;
-  const Result<pb::RoomEvent> event = co_await room_router_.send_command(mixer_request);
-  if (!event) co_return event.error();
-  co_return api::make_json_response(*event);
+  return room_router_.send_command(std::move(mixer_request));
 }
 
 ApiReply RoomApi::list_events(ApiRequest request) {

@@ -8,6 +8,8 @@
 
 namespace cuckoo::coordinator {
 
+inline constexpr Duration kDefaultTicketLifetime = 12h;
+
 /// The routes for rooms, tickets, joins, commands and events.
 class RoomApi {
  public:
@@ -16,6 +18,9 @@ class RoomApi {
           EventFeed& feed);
 
   void add_routes(ApiRouter& router);
+  /// Sends `command` to the request's room as its sender, within the sender's rate limits.
+  Future<Result<pb::RoomEvent>> submit_command(const ApiRequest& request, pb::Command command,
+                                               uint64_t instance_id = 0);
 
  private:
   ApiReply create_room(ApiRequest request);

@@ -9,6 +9,7 @@
 #include "mixer/commands/capture_windows.h"
 #include "mixer/commands/command_history.h"
 #include "mixer/commands/former_instances.h"
+#include "mixer/commands/invitations.h"
 #include "mixer/commands/restrictions.h"
 #include "mixer/commands/room_record.h"
 #include "protocol/record_users.h"
@@ -22,6 +23,7 @@ constexpr int kMaxTakeSegments = 2000;
 constexpr int kMaxTakeParticipants = 64;
 constexpr int kMaxRunsPerParticipant = 256;
 constexpr int kMaxRevocations = 256;
+constexpr char kUnseatedMessage[] = "the ticket's user has no seat in the room; join it first";
 constexpr char kReplacedMessage[] = "the same user has joined the room from another app instance";
 
 Error make_conflict(std::string message) { return {ErrorCode::kConflict, std::move(message)}; }
@@ -51,8 +53,12 @@ Status check_permission(const pb::RoomRecord& record, const pb::RoomCommandReque
       request.instance_id() != member->instance_id()) {
     return is_own_leave ? make_conflict(kReplacedMessage) : make_denial(kReplacedMessage);
   }
-  if (!is_own_leave && member == nullptr)
-    return make_denial("the ticket's user has no seat in the room; join it first");
+  if (!is_own_leave && member == nullptr) return make_denial(kUnseatedMessage);
+  if (command.kind() == pb::COMMAND_INVITE && command.new_invitation().role() == pb::ROLE_HOST)
+    return make_denial("only the backend may invite a host");
+  if (command.kind() == pb::COMMAND_INVITE || command.kind() == pb::COMMAND_REVOKE_INVITATION ||
+      command.revokes_invitation())
+    return check_inviter(record, issuer);
   if (issuer.role() == pb::ROLE_HOST) return {};
   switch (command.kind()) {
     case pb::COMMAND_LEAVE:
@@ -116,7 +122,16 @@ Result<pb::Command> read_command(const pb::RoomCommandRequest& request) {
       command.set_flag(input.flag());
       break;
     case pb::COMMAND_REMOVE:
+      if (input.revokes_invitation()) command.set_revokes_invitation(true);
       break;
+    case pb::COMMAND_INVITE:
+      *command.mutable_new_invitation() = input.new_invitation();
+      if (request.has_issuer()) command.set_invitation_id(request.issuer().invitation_id());
+      return command;
+    case pb::COMMAND_REVOKE_INVITATION:
+      if (!input.has_invitation_id()) return make_invalid("invitation_id is required");
+      command.set_invitation_id(input.invitation_id());
+      return command;
     default:
       return make_invalid(
           fmt::format("command kind {} cannot be sent to a room", static_cast<int>(input.kind())));
@@ -157,6 +172,7 @@ Status check_capture_gap_limit(const pb::RoomRecord& record, const std::string& 
 Status check_state(const pb::RoomRecord& record, const pb::Command& command) {
   const pb::RoomState& state = record.state();
   if (state.is_closed()) return make_conflict("the room is closed");
+  if (Status status = check_invitation_state(record, command); !status) return status;
   switch (command.kind()) {
     case pb::COMMAND_PLAY:
       if (state.playback() == pb::PLAYBACK_PLAYING)
@@ -181,6 +197,8 @@ Status check_state(const pb::RoomRecord& record, const pb::Command& command) {
                  ? make_conflict("the song can change only while the room is stopped")
                  : Status();
     case pb::COMMAND_CLOSE:
+    case pb::COMMAND_INVITE:
+    case pb::COMMAND_REVOKE_INVITATION:
       return {};
     case pb::COMMAND_REMOVE:
       if (record.revocations_size() < kMaxRevocations ||
@@ -283,6 +301,12 @@ pb::RoomEvent make_mixer_event(pb::CommandKind kind) {
   return event;
 }
 
+Status check_seated_member(const pb::RoomRecord& record, const pb::TicketClaims& claims) {
+  if (Status status = check_ticket(record, claims); !status) return status;
+  if (protocol::find_member(record.state(), claims.user_id()) != nullptr) return {};
+  return make_denial(kUnseatedMessage);
+}
+
 Status check_command_fields(const pb::RoomCommandRequest& request) {
   const Result<pb::Command> command = read_command(request);
   return command ? Status() : command.error();
@@ -337,6 +361,7 @@ Result<pb::RoomEvent> decide_join(const pb::RoomRecord& record,
   }
   if (const Status status = check_instance(record, claims.user_id(), request.join()); !status)
     return status.error();
+  if (const Status status = check_guest_join(record, claims); !status) return status.error();
   if (const Status status = check_singer_limits(record, request); !status) return status.error();
 
   Result<pb::Member> member =
@@ -352,6 +377,8 @@ Result<pb::RoomEvent> decide_join(const pb::RoomRecord& record,
   member->set_name(claims.name());
   member->set_is_name_public(claims.is_name_public());
   member->set_role(claims.role());
+  member->clear_invitation_id();
+  if (claims.invitation_id() != 0) member->set_invitation_id(claims.invitation_id());
   member->set_join_sequence(record.state().sequence() + 1);
   member->set_instance_id(request.join().instance_id());
   event.mutable_command()->set_user_id(claims.user_id());

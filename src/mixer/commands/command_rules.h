@@ -10,6 +10,9 @@
 
 namespace cuckoo::mixer {
 
+/// Fails with kPermissionDenied if the ticket is revoked or its user has no seat.
+Status check_seated_member(const pb::RoomRecord& record, const pb::TicketClaims& claims);
+
 /// Fails if no state of a room would accept the command.
 Status check_command_fields(const pb::RoomCommandRequest& request);
 

@@ -6,6 +6,7 @@
 #include "mixer/commands/capture_windows.h"
 #include "mixer/commands/command_history.h"
 #include "mixer/commands/former_instances.h"
+#include "mixer/commands/invitations.h"
 #include "mixer/commands/record_erasure.h"
 #include "mixer/commands/restrictions.h"
 #include "mixer/commands/unsettled_captures.h"
@@ -171,6 +172,7 @@ void append_event(pb::RoomRecord& record, const pb::RoomEvent& event) {
 
   update_unsettled_captures(record, event);
   update_former_instances(record, event);
+  update_invitations(record, event);
   protocol::apply_event(*record.mutable_state(), event);
   record_event(record, event);
 }

@@ -4,6 +4,7 @@
 
 #include "mixer/commands/capture_windows.h"
 #include "mixer/commands/command_rules.h"
+#include "mixer/commands/invitations.h"
 #include "protocol/take_timeline.h"
 
 namespace cuckoo::mixer {
@@ -204,6 +205,7 @@ std::vector<pb::RoomEvent> RoomTimeouts::list_due_events(const pb::RoomRecord& r
     if (!is_seal_due(take, current_tick)) continue;
     events.push_back(make_seal_event(take));
   }
+  std::ranges::move(list_invitation_expiries(record, current_tick), std::back_inserter(events));
   if (!may_time_out() || record.state().is_closed()) return events;
   for (const pb::Member& member : record.state().members()) {
     const SeatTimer& timer = seat_timers_.at(member.seat_index());
@@ -213,7 +215,8 @@ std::vector<pb::RoomEvent> RoomTimeouts::list_due_events(const pb::RoomRecord& r
         ->set_user_id(member.user_id());
   }
   if (record.state().members().empty() && idle_time_ >= protocol::kEmptyRoomTimeout &&
-      !has_unobserved_activity(record) && record.state().take_number() == 0) {
+      !has_unobserved_activity(record) && record.state().take_number() == 0 &&
+      record.invitations().empty()) {
     events.push_back(make_mixer_event(pb::COMMAND_CLOSE));
   }
   return events;

@@ -1,0 +1,114 @@
+#include "mixer/commands/invitations.h"
+
+#include "mixer/commands/test_record.h"
+
+namespace cuckoo::mixer {
+namespace {
+
+class InvitationRulesTest : public RecordTest {
+ protected:
+  Result<pb::RoomEvent> submit_request(pb::RoomCommandRequest request,
+                                       const std::optional<pb::TicketClaims>& issuer) {
+    if (issuer) *request.mutable_issuer() = *issuer;
+    return apply_decision(decide_command(record, request));
+  }
+
+  Result<pb::RoomEvent> create_invitation(pb::Role role, uint32_t expires_in_s = 100,
+                                          const std::optional<pb::TicketClaims>& issuer = {}) {
+    pb::RoomCommandRequest request = make_request(pb::COMMAND_INVITE);
+    request.mutable_command()->mutable_new_invitation()->set_role(role);
+    request.mutable_command()->mutable_new_invitation()->set_expires_in_s(expires_in_s);
+    return submit_request(request, issuer);
+  }
+
+  Result<pb::RoomEvent> revoke_invitation(uint32_t invitation_id,
+                                          const std::optional<pb::TicketClaims>& issuer = {}) {
+    pb::RoomCommandRequest request = make_request(pb::COMMAND_REVOKE_INVITATION);
+    request.mutable_command()->set_invitation_id(invitation_id);
+    return submit_request(request, issuer);
+  }
+
+  Result<pb::RoomEvent> remove_and_revoke(const std::string& user_id,
+                                          const std::optional<pb::TicketClaims>& issuer = {}) {
+    pb::RoomCommandRequest request = make_request(pb::COMMAND_REMOVE, user_id);
+    request.mutable_command()->set_revokes_invitation(true);
+    return submit_request(request, issuer);
+  }
+
+  pb::TicketClaims make_guest(const std::string& user_id, uint32_t invitation_id) {
+    pb::TicketClaims claims = make_claims(user_id, find_invitation(record, invitation_id)->role());
+    claims.set_invitation_id(invitation_id);
+    return claims;
+  }
+
+  Result<pb::RoomEvent> join_guest(const pb::TicketClaims& claims) {
+    pb::RoomJoinRequest request;
+    *request.mutable_claims() = claims;
+    request.mutable_join()->set_instance_id(++last_instance_id);
+    return apply_decision(decide_join(record, request));
+  }
+
+  uint64_t last_instance_id = 100;
+};
+
+TEST_F(InvitationRulesTest, RevocationRefusesNewSeatsAndKeepsExistingOnes) {
+  const uint32_t id = create_invitation(pb::ROLE_SINGER)->sequence();
+  const pb::TicketClaims seated = make_guest("seated", id);
+  const pb::TicketClaims timed_out = make_guest("timed-out", id);
+  const pb::TicketClaims absent = make_guest("absent", id);
+  ASSERT_TRUE(join_guest(seated) && join_guest(timed_out));
+  time_out_seat("timed-out");
+  ASSERT_TRUE(revoke_invitation(id));
+  EXPECT_TRUE(join_guest(absent).has_error(ErrorCode::kPermissionDenied));
+  EXPECT_TRUE(join_guest(seated));
+  EXPECT_TRUE(join_guest(timed_out));
+  EXPECT_TRUE(revoke_invitation(id).has_error(ErrorCode::kConflict));
+}
+
+TEST_F(InvitationRulesTest, RemovalRevokesOnlyTheGuestsInvitationAndSpareTickets) {
+  const uint32_t other_id = create_invitation(pb::ROLE_SINGER)->sequence();
+  const uint32_t id = create_invitation(pb::ROLE_SINGER)->sequence();
+  const pb::TicketClaims spare = make_guest("spare", id);
+  ASSERT_TRUE(join_guest(make_guest("guest", id)) && join_room("user", 1));
+  EXPECT_TRUE(remove_and_revoke("user").has_error(ErrorCode::kConflict));
+  ASSERT_TRUE(remove_and_revoke("guest"));
+  EXPECT_TRUE(join_guest(spare).has_error(ErrorCode::kPermissionDenied));
+  EXPECT_TRUE(join_guest(make_guest("other", other_id)));
+}
+
+TEST_F(InvitationRulesTest, OnlyAnInvitedHostManagesInvitations) {
+  const uint32_t id = create_invitation(pb::ROLE_SINGER)->sequence();
+  const pb::TicketClaims host = make_guest("host", create_invitation(pb::ROLE_HOST)->sequence());
+  const pb::TicketClaims singer = make_guest("singer", id);
+  const pb::TicketClaims backend_host = make_claims("backend-host", pb::ROLE_HOST);
+  ASSERT_TRUE(join_guest(host) && join_guest(singer) && join_guest(backend_host));
+  for (const pb::TicketClaims& issuer : {singer, backend_host}) {
+    for (const auto& result : {create_invitation(pb::ROLE_LISTENER, 100, issuer),
+                               revoke_invitation(id, issuer), remove_and_revoke("host", issuer)})
+      EXPECT_TRUE(result.has_error(ErrorCode::kPermissionDenied)) << issuer.user_id();
+  }
+  EXPECT_TRUE(create_invitation(pb::ROLE_HOST, 100, host).has_error(ErrorCode::kPermissionDenied));
+  EXPECT_TRUE(revoke_invitation(id, host));
+  const uint32_t new_id = create_invitation(pb::ROLE_SINGER, 9999, host)->sequence();
+  EXPECT_EQ(find_invitation(record, new_id)->expires_unix_ms(),
+            find_invitation(record, host.invitation_id())->expires_unix_ms());
+  ASSERT_TRUE(revoke_invitation(host.invitation_id()));
+  EXPECT_TRUE(
+      create_invitation(pb::ROLE_SINGER, 100, host).has_error(ErrorCode::kPermissionDenied));
+}
+
+TEST_F(InvitationRulesTest, ExpiryFreesAnEntryOfTheLimitedList) {
+  const uint32_t id = create_invitation(pb::ROLE_SINGER, 10)->sequence();
+  for (int count = 1; count < kMaxInvitations; ++count)
+    ASSERT_TRUE(create_invitation(pb::ROLE_SINGER));
+  EXPECT_TRUE(create_invitation(pb::ROLE_SINGER).has_error(ErrorCode::kConflict));
+  EXPECT_TRUE(list_invitation_expiries(record, tick + 499).empty());
+  const std::vector<pb::RoomEvent> expiries = list_invitation_expiries(record, tick + 500);
+  ASSERT_EQ(expiries.size(), 1);
+  ASSERT_TRUE(apply_decision(expiries[0]));
+  EXPECT_EQ(find_invitation(record, id), nullptr);
+  EXPECT_TRUE(create_invitation(pb::ROLE_SINGER));
+}
+
+}  // namespace
+}  // namespace cuckoo::mixer
