@@ -275,6 +275,114 @@ paths:
           description: Every frame is saved, except those of refused_ranges.
           content: {application/json: {schema: {$ref: "#/components/schemas/UploadResponse"}}}
         default: {$ref: "#/components/responses/Error"}
+  /v1/songs:
+    post:
+      operationId: add_song
+      summary: Store a backing track; the same audio gets the same id and the new title
+      parameters:
+        - $ref: "#/components/parameters/Title"
+      requestBody:
+        required: true
+        content: {audio/*: {}}
+      responses:
+        "201":
+          description: Created
+          content: {application/json: {schema: {$ref: "#/components/schemas/StoredSong"}}}
+        default: {$ref: "#/components/responses/Error"}
+    get:
+      operationId: list_songs
+      summary: List the stored songs by id
+      parameters:
+        - $ref: "#/components/parameters/Limit"
+        - $ref: "#/components/parameters/PageToken"
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {$ref: "#/components/schemas/SongPage"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/songs/{song_id}:
+    get:
+      operationId: get_song
+      summary: Show a stored song with its lyrics
+      parameters:
+        - $ref: "#/components/parameters/SongId"
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {$ref: "#/components/schemas/StoredSong"}}}
+        default: {$ref: "#/components/responses/Error"}
+    delete:
+      operationId: delete_song
+      summary: Delete a stored song
+      parameters:
+        - $ref: "#/components/parameters/SongId"
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {$ref: "#/components/schemas/Empty"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/songs/{song_id}/lyrics:
+    post:
+      operationId: set_lyrics
+      summary: Replace the song's lyrics with those of an LRC file
+      parameters:
+        - $ref: "#/components/parameters/SongId"
+      requestBody:
+        required: true
+        content: {text/x-lrc: {}}
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {$ref: "#/components/schemas/StoredSong"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/songs/{song_id}/track:
+    get:
+      operationId: get_track
+      summary: Download the backing track as 48 kHz mono
+      parameters:
+        - $ref: "#/components/parameters/SongId"
+      responses:
+        "200":
+          description: OK
+          content: {audio/flac: {}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/member/songs:
+    get:
+      operationId: list_member_songs
+      summary: List the stored songs, as a member who may choose the song
+      security: [Ticket: []]
+      parameters:
+        - $ref: "#/components/parameters/Limit"
+        - $ref: "#/components/parameters/PageToken"
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {$ref: "#/components/schemas/SongPage"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/member/songs/{song_id}:
+    get:
+      operationId: get_member_song
+      summary: Show the room's song, or any as such a member
+      security: [Ticket: []]
+      parameters:
+        - $ref: "#/components/parameters/SongId"
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {$ref: "#/components/schemas/StoredSong"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/member/songs/{song_id}/track:
+    get:
+      operationId: get_member_track
+      summary: Download that song's backing track
+      security: [Ticket: []]
+      parameters:
+        - $ref: "#/components/parameters/SongId"
+      responses:
+        "200":
+          description: OK
+          content: {audio/flac: {}}
+        default: {$ref: "#/components/responses/Error"}
   /v1/events:
     get:
       operationId: list_events
@@ -457,6 +565,17 @@ components:
       in: path
       required: true
       schema: {$ref: "#/components/schemas/Id"}
+    SongId:
+      name: song_id
+      in: path
+      required: true
+      schema: {$ref: "#/components/schemas/Id"}
+    Title:
+      name: title
+      in: query
+      required: true
+      description: 1 to 256 bytes, not blank, without control characters.
+      schema: {type: string}
     TakeId:
       name: take_id
       in: path
@@ -1096,6 +1215,34 @@ components:
         frame_count: {type: integer}
     Empty:
       type: object
+    StoredSong:
+      type: object
+      description: id, track_hash and frame_count are the song of a set_song command.
+      required: [id, track_hash, frame_count, title, track_bytes]
+      properties:
+        id: {$ref: "#/components/schemas/Id"}
+        track_hash: {type: string, description: "The SHA-256 of the track's download, in hexadecimal."}
+        frame_count: {type: integer}
+        title: {type: string}
+        track_bytes: {type: integer}
+        lyrics:
+          type: object
+          description: Absent in a list and in the response to add_song.
+          required: [lines]
+          properties:
+            lines: {type: array, items: {$ref: "#/components/schemas/LyricLine"}}
+    LyricLine:
+      type: object
+      required: [start_ms, text]
+      properties:
+        start_ms: {type: integer}
+        text: {type: string, description: Empty for a rest. It can have line breaks.}
+    SongPage:
+      type: object
+      required: [songs]
+      properties:
+        songs: {type: array, items: {$ref: "#/components/schemas/StoredSong"}}
+        next_page_token: {type: string}
     NewInvitation:
       type: object
       properties:

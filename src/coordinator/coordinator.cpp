@@ -9,6 +9,7 @@
 #include "coordinator/http/request_forwarder.h"
 #include "coordinator/rooms/invitation_api.h"
 #include "coordinator/rooms/room_api.h"
+#include "coordinator/songs/song_api.h"
 #include "coordinator/uploads/upload_api.h"
 #include "web/assets.h"
 
@@ -50,6 +51,7 @@ class CoordinatorService final : public Coordinator {
         take_api_(environment.scheduler, authenticator_, room_eraser_, *store_, take_reader_,
                   member_reader_),
         download_api_(environment.scheduler, take_reader_, std::move(options.render_workers)),
+        song_api_(options.object_store, download_api_, member_reader_),
         upload_api_(environment.scheduler, confirmation_, take_reader_, *store_, room_router_,
                     options.max_overrun),
         api_router_(environment.scheduler, authenticator_, environment.etcd_guard, confirmation_) {
@@ -58,6 +60,7 @@ class CoordinatorService final : public Coordinator {
     invitation_api_.add_routes(api_router_);
     take_api_.add_routes(api_router_);
     download_api_.add_routes(api_router_);
+    song_api_.add_routes(api_router_);
     upload_api_.add_routes(api_router_);
     cluster::serve_relay_requests(environment, directory);
     api_router_.set_forwarder([this](const http::Request& request) -> std::optional<ApiReply> {
@@ -158,6 +161,7 @@ class CoordinatorService final : public Coordinator {
   InvitationApi invitation_api_;
   TakeApi take_api_;
   DownloadApi download_api_;
+  SongApi song_api_;
   UploadApi upload_api_;
   ApiRouter api_router_;
 };

@@ -17,6 +17,7 @@ from invitation_checks import check_guests, check_invite_command
 from local_cluster import OPERATIONS, SPECIFICATION, start_cluster, wait_until
 from protocol_client import capture_pb2
 from singing import join_room, run_clients
+from song_checks import check_songs
 
 MARKUP_NAME = '../<b>"美空"\r\nx: y'
 
@@ -42,6 +43,7 @@ class ApiTest(unittest.TestCase):
         self.check_user_id_is_gone(cursor)
         check_invite_command(self, self.cluster)
         check_guests(self, self.cluster)
+        check_songs(self, self.cluster)
         self.check_retirement()
         self.assertEqual(len(self.call_api("list_certificate_hashes")["sha256"]), 3)
         self.assertEqual(self.cluster.succeeded_operations, set(OPERATIONS))
@@ -198,11 +200,13 @@ class ApiTest(unittest.TestCase):
         credentials: dict[str, dict[str, Any]] = {
             "ApiKey": {},
             "Ticket": {"bearer": self.create_ticket()},
+            "InvitationToken": {
+                "bearer": self.call_api("create_invitation", room_id=self.room_id)["token"]},
             "UploadToken": {"bearer": self.upload_token},
             "LinkToken": {"token": self.call_api("create_link", take_id=self.take_id)["token"]},
         }
         ids = {"room_id": self.room_id, "take_id": self.take_id, "member_id": self.member_ids[0],
-               "user_id": "nobody", "node_id": "mixer-0"}
+               "user_id": "nobody", "node_id": "mixer-0", "song_id": "0" * 16}
         for operation_id, operation in OPERATIONS.items():
             arguments = {name: ids[name] for name in ids if f"{{{name}}}" in operation["path"]}
             for scheme, credential in credentials.items():

@@ -115,6 +115,7 @@ void register_api_commands(CLI::App& app, Context& context) {
                                                  print_cluster_status);
                  });
   register_room_commands(app, context);
+  register_song_commands(app, context);
   register_take_commands(app, context);
 
   CLI::App& node = *app.add_subcommand("node", "Administer nodes")->require_subcommand(1);

@@ -54,6 +54,7 @@ CLI::App& add_take_id_command(CLI::App& parent, Context& context, const std::str
 
 void register_room_commands(CLI::App& app, Context& context);
 void register_invitation_commands(CLI::App& room_command, Context& context);
+void register_song_commands(CLI::App& app, Context& context);
 void register_take_commands(CLI::App& app, Context& context);
 void register_take_export_command(CLI::App& take_command, Context& context);
 

@@ -12,7 +12,7 @@ void register_up_command(CLI::App& app, Context& context);
 /// mixer, store, coordinator
 void register_server_commands(CLI::App& app, Context& context);
 
-/// status, room, take, node
+/// status, room, song, take, node
 void register_api_commands(CLI::App& app, Context& context);
 
 /// sing, listen, upload

@@ -9,6 +9,8 @@
 
 namespace cuckoo::http {
 
+inline constexpr const char* kLyricsContentType = "text/x-lrc";
+
 /// Names are lower case. Repeated fields are joined with ", ".
 using Headers = std::map<std::string, std::string>;
 
@@ -22,7 +24,7 @@ struct Request {
   std::string target = "/";
   Headers headers;
   std::string body;
-  /// A server sets this instead of `body` if the content type is audio. It reads nothing ahead, and
+  /// A server sets this instead of `body` for audio and lyrics. It reads nothing ahead, and
   /// is valid until the handler has answered.
   BodyReader body_reader;
   /// True once the client has closed the connection, so that nobody waits for the response.

@@ -10,11 +10,16 @@ namespace {
 /// For calls that wait for the stores. Each coordinator is asked once, so the timeout also bounds
 /// how long a call stays pending after all of them have restarted.
 constexpr RetryPolicy kStorePolicy{.hedge_delay = 2s, .timeout = 12s};
+/// An upload and its conversion.
+constexpr RetryPolicy kTrackPolicy{.hedge_delay = 2min, .timeout = 10min};
 /// A coordinator answers every attempt within 930 ms of the first.
 constexpr RetryPolicy kAdmissionPolicy{.rejection_delay = 980ms};
 
 std::string get_room_path(RoomId room_id) { return "/v1/rooms/" + format_room_id(room_id); }
 std::string get_take_path(TakeId take_id) { return "/v1/takes/" + format_take_id(take_id); }
+std::string get_song_path(const std::string& song_id) {
+  return "/v1/songs/" + api::percent_encode(song_id);
+}
 std::string get_user_path(const std::string& user_id) {
   return "/v1/users/" + api::percent_encode(user_id);
 }
@@ -103,6 +108,36 @@ Future<Result<api::EventPage>> ApiClient::list_events(const std::string& cursor,
       {.target = fmt::format("/v1/events?limit=1000&wait_s={}&cursor={}", wait_s,
                              api::percent_encode(cursor))},
       {.hedge_delay = wait + 1s, .timeout = 2 * wait + 5s});
+}
+
+Future<Result<api::StoredSong>> ApiClient::add_song(const std::string& title, std::string track) {
+  return pool_.call_api<api::StoredSong>({"POST",
+                                          "/v1/songs?title=" + api::percent_encode(title),
+                                          {{"content-type", "audio/x-unknown"}},
+                                          std::move(track)},
+                                         kTrackPolicy);
+}
+
+Future<Result<api::StoredSong>> ApiClient::set_lyrics(const std::string& song_id,
+                                                      std::string lyrics) {
+  return pool_.call_api<api::StoredSong>({"POST",
+                                          get_song_path(song_id) + "/lyrics",
+                                          {{"content-type", http::kLyricsContentType}},
+                                          std::move(lyrics)},
+                                         kStorePolicy);
+}
+
+Future<Result<api::StoredSong>> ApiClient::get_song(const std::string& song_id) {
+  return pool_.call_api<api::StoredSong>({.target = get_song_path(song_id)}, kStorePolicy);
+}
+
+Future<Result<std::vector<api::StoredSong>>> ApiClient::list_songs() {
+  return list_all_pages(pool_, "/v1/songs", &api::SongPage::mutable_songs);
+}
+
+Future<Result<pb::Empty>> ApiClient::delete_song(const std::string& song_id) {
+  return pool_.call_api<pb::Empty>({.method = "DELETE", .target = get_song_path(song_id)},
+                                   kStorePolicy);
 }
 
 Future<Result<std::vector<api::TakeSummary>>> ApiClient::list_room_takes(RoomId room_id) {

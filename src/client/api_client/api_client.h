@@ -34,6 +34,13 @@ class ApiClient {
   /// Waits up to `wait_s` seconds for events after `cursor`. An empty cursor means from now.
   Future<Result<api::EventPage>> list_events(const std::string& cursor, int wait_s);
 
+  /// `track` is the content of an audio file, and `lyrics` that of an LRC file.
+  Future<Result<api::StoredSong>> add_song(const std::string& title, std::string track);
+  Future<Result<api::StoredSong>> set_lyrics(const std::string& song_id, std::string lyrics);
+  Future<Result<api::StoredSong>> get_song(const std::string& song_id);
+  Future<Result<std::vector<api::StoredSong>>> list_songs();
+  Future<Result<pb::Empty>> delete_song(const std::string& song_id);
+
   /// Open and finished takes, oldest first. Works after the room is deleted.
   Future<Result<std::vector<api::TakeSummary>>> list_room_takes(RoomId room_id);
   Future<Result<std::vector<api::TakeSummary>>> list_user_takes(const std::string& user_id);

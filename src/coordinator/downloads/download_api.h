@@ -17,6 +17,9 @@ class DownloadApi {
   void add_routes(ApiRouter& router);
   void collect_metrics(Metrics& metrics) const;
 
+  Future<Result<std::shared_ptr<exporting::OutputFile>>> receive_file(http::BodyReader read_part);
+  RenderQueue& get_queue() { return queue_; }
+
  private:
   using File = std::shared_ptr<exporting::RenderedFile>;
 
@@ -24,7 +27,6 @@ class DownloadApi {
   ApiReply get_audio(bool is_stem, ApiRequest request);
   /// Serves the mix over the audio file in the request's body.
   ApiReply mix_over_backing(ApiRequest request);
-  Future<Result<std::shared_ptr<exporting::OutputFile>>> receive_file(http::BodyReader read_part);
   ApiReply get_peaks(ApiRequest request);
   /// Fails unless the take is finished and a download can start.
   Future<Result<api::Take>> admit_download(const ApiRequest& request);

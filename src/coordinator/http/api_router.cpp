@@ -6,6 +6,7 @@
 
 #include "base/log.h"
 #include "coordinator/http/preconditions.h"
+#include "coordinator/songs/song_library.h"
 #include "protocol/room_state.h"
 
 namespace cuckoo::coordinator {
@@ -28,6 +29,7 @@ Status assign_result(Result<T> result, T& destination) {
 Status bind_placeholder(const std::string& name, const std::string& text, ApiRequest& request) {
   if (name == "{room_id}") return assign_result(parse_room_id(text), request.room_id);
   if (name == "{take_id}") return assign_result(parse_take_id(text), request.take_id);
+  if (name == "{song_id}") return assign_result(parse_song_id(text), request.song_id);
   if (name == "{node_id}") request.node_id = text;
   if (name == "{user_id}") {
     request.user_id = text;
@@ -56,6 +58,15 @@ Status check_query_names(const Route& route, ApiRequest& request) {
                              api::percent_encode(name), fmt::join(route.query_names, ", "))};
   }
   return {};
+}
+
+Status check_body_type(const Route& route, const http::Request& request) {
+  const bool is_streamed = static_cast<bool>(request.body_reader);
+  if (is_streamed == (route.has_audio_body || route.has_lyrics_body)) return {};
+  std::string requirement = "not be an audio type, or that of lyrics";
+  if (route.has_audio_body) requirement = "be an audio type, such as audio/wav";
+  if (route.has_lyrics_body) requirement = fmt::format("be {}", http::kLyricsContentType);
+  return Error{ErrorCode::kInvalidArgument, "Content-Type must " + requirement};
 }
 
 /// Returns a replacement for the message of a server error, which can name nodes, their addresses
@@ -224,12 +235,7 @@ Result<ApiRequest> ApiRouter::prepare_request(const Entry& entry, http::Request 
     if (!revision) return revision.error();
     prepared.revision = *revision;
   }
-  if (status && entry.route.has_audio_body != static_cast<bool>(prepared.http.body_reader)) {
-    status =
-        Error{ErrorCode::kInvalidArgument,
-              entry.route.has_audio_body ? "Content-Type must be an audio type, such as audio/wav"
-                                         : "Content-Type must not be an audio type"};
-  }
+  if (status) status = check_body_type(entry.route, prepared.http);
   if (status && !prepared.http.body.empty()) {
     status = check_text_size("the body", prepared.http.body, kMaxBodyBytes);
   }

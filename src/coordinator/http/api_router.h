@@ -38,6 +38,7 @@ struct ApiRequest {
   MemberId member_id = 0;
   std::string user_id;
   std::string node_id;
+  std::string song_id;
 
   /// Returns an empty string if the query parameter is absent.
   [[nodiscard]] std::string get_text(const std::string& name) const;
@@ -67,7 +68,7 @@ enum class Access { kApiKey, kTicket, kCommandTicket, kApiKeyOrLink, kUploadToke
 
 struct Route {
   std::string method;
-  /// Placeholders are {room_id}, {take_id}, {member_id}, {user_id} and {node_id}.
+  /// Placeholders are {room_id}, {take_id}, {member_id}, {user_id}, {node_id} and {song_id}.
   std::string path;
   std::function<ApiReply(ApiRequest)> handler;
   /// Any other query parameter is an error, except a link's `token`.
@@ -79,6 +80,8 @@ struct Route {
   bool needs_index = false;
   /// It does so before the stores have confirmed etcd too, and its answer says if it is stale.
   bool reports_staleness = false;
+  /// As has_audio_body, for http::kLyricsContentType.
+  bool has_lyrics_body = false;
 };
 
 /// Matches, authenticates and counts API requests, and turns errors into responses.

@@ -42,7 +42,7 @@ class HttpConnection {
     const Status status = co_await read_request();
     if (status.has_error(ErrorCode::kUnknownOutcome) || server_.is_stopped) co_return false;
     if (!status) co_return co_await refuse_request(describe_bad_request(status.error()));
-    const bool is_streamed = has_audio_body();
+    const bool is_streamed = has_streamed_body();
     http::Request request{message_.method, std::move(message_.target), std::move(message_.headers)};
     request.is_abandoned = [weak_stream = stream_.weak_from_this()] {
       const StreamPointer stream = weak_stream.lock();
@@ -84,11 +84,13 @@ class HttpConnection {
 
   void start_timeout() { stream_.set_idle_timeout(server_.options.io_timeout); }
 
-  [[nodiscard]] bool has_audio_body() const {
-    return boost::istarts_with(http::get_header(message_.headers, "content-type"), "audio/");
+  [[nodiscard]] bool has_streamed_body() const {
+    const std::string type = http::get_header(message_.headers, "content-type");
+    return boost::istarts_with(type, "audio/") ||
+           boost::istarts_with(type, http::kLyricsContentType);
   }
 
-  /// Leaves an audio body to read_body_part().
+  /// Leaves a streamed body to read_body_part().
   Future<Status> read_request() {
     parser_.start_message(HttpParser::Kind::kRequest, std::numeric_limits<uint64_t>::max());
     start_timeout();
@@ -98,7 +100,7 @@ class HttpConnection {
       co_await write_bytes("HTTP/1.1 100 Continue\r\n\r\n");
     }
     start_timeout();
-    while (status && !has_audio_body()) {
+    while (status && !has_streamed_body()) {
       if (message_.body.size() > server_.options.max_body_bytes) {
         status = Error{ErrorCode::kNoCapacity, "body limit exceeded"};
       } else if (message_.is_complete) {

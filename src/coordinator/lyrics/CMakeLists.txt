@@ -1,0 +1,1 @@
+cuckoo_add_module(lyrics DEPENDS cuckoo_api)
