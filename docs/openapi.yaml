@@ -1153,7 +1153,8 @@ components:
         frame_hash_sum: {$ref: "#/components/schemas/Id"}
         last_unlisted_frame: {$ref: "#/components/schemas/FrameRun"}
         unplayed_frame_count: {type: integer, description: "Frames after a play or seek that the device's latency kept from being sung. Any makes the participant incomplete."}
-        first_unverified_frame: {$ref: "#/components/schemas/FrameRun"}
+        needs_timing_verification: {type: boolean, description: "The voice may be off the beat, except in `verified_ranges`."}
+        verified_ranges: {type: array, items: {$ref: "#/components/schemas/FrameRun"}}
     CaptureWindow:
       type: object
       description: The ticks at which one run of a member's app was allowed to sing.
@@ -1192,9 +1193,13 @@ components:
           type: array
           items: {$ref: "#/components/schemas/FrameRun"}
           description: The positions that the member declared and that have none.
+        unverified_timing_ranges:
+          type: array
+          items: {$ref: "#/components/schemas/FrameRun"}
+          description: The frames that may be off the beat, because a browser did not measure its latency there, or because no app has declared them.
         unverified_timing_from:
           type: object
-          description: Present if the member's app did not know its device's latency. From here on, the voice may be off the beat.
+          description: The first position of `unverified_timing_ranges`, if there is one.
           required: [segment, frame_index]
           properties:
             segment: {type: integer}

@@ -127,8 +127,9 @@ export class AudioDevice {
   /**
    * Looks for underruns, and gives the worklet the latency.
    * @param {import("./internal.js").SharedState} shared
+   * @param {import("./internal.js").EchoStatus} echo
    */
-  updateLatency(shared) {
+  updateLatency(shared, echo) {
     const { context } = this;
     const { totalFrames = 0, deliveredFrames = 0 } = this.#track?.stats ?? {};
     const droppedInputCount = totalFrames - deliveredFrames;
@@ -138,8 +139,10 @@ export class AudioDevice {
       droppedInputCount;
     if (count !== this.#underrunCount) this.latency.recordDisturbance("underrun");
     this.#underrunCount = count;
+    const isInSong = Atomics.load(shared.backingPosition, 0) >= 0;
+    this.latency.recordEcho(echo, isInSong);
     // The browser's figure fluctuates, and a change in mid-song would move the voice.
-    if (Atomics.load(shared.backingPosition, 0) < 0) {
+    if (!isInSong) {
       /** @type {MediaTrackSettings & { latency?: number } | undefined} */
       const settings = this.#track?.getSettings();
       const inputMs = settings?.latency ? 1000 * settings.latency : DEFAULT_INPUT_LATENCY_MS;

@@ -25,7 +25,7 @@ export class BrowserClient {
   #hasSentJoin = false;
   /** @type {CuckooError | undefined} */
   #joinError;
-  #isCalibrating = false;
+  #isLeakDetected = false;
   #isDataSaverEnabled = false;
   /** @type {Timing["reason"]} */
   #timingReason = "not_calibrated";
@@ -64,7 +64,6 @@ export class BrowserClient {
     this.#hasSentJoin = true;
     this.#session.postMessage({ type: "join", ticket });
     this.setDataSaver(this.#isDataSaverEnabled);
-    this.#postTiming();
     /** @type {Promise<Room>} */
     const joined = new Promise((resolve) => this.on("joined", resolve));
     const outcome = await Promise.race([joined, this.#end]);
@@ -91,6 +90,7 @@ export class BrowserClient {
       link: this.#session.status.link,
       spool: this.#session.getSpoolStatus(),
       timing: this.#device.latency.getTiming(),
+      leak: this.#getLeak(),
       isMuted: Atomics.load(this.#shared.isMuted, 0) !== 0,
     };
   }
@@ -131,27 +131,17 @@ export class BrowserClient {
   }
 
   async calibrate() {
-    if (this.#isCalibrating) throw new CuckooError("conflict", "a calibration is already running");
     if (this.audioContext.state !== "running") {
       throw new CuckooError("conflict", `audioContext is ${this.audioContext.state}`);
     }
-    this.#isCalibrating = true;
-    try {
-      this.#updateTiming();
-      this.#device.latency.beginCalibration();
-      const roundTripMs = await this.#session.sendRequest({ type: "calibrate" });
-      this.#device.latency.finishCalibration(roundTripMs);
-      return this.#updateTiming();
-    } finally {
-      this.#isCalibrating = false;
-    }
+    await this.#session.sendRequest({ type: "calibrate" });
+    return this.#device.latency.getTiming();
   }
 
-  /** @param {number} roundTripMs */
-  setRoundTripLatency(roundTripMs) {
-    this.#device.latency.setRoundTrip(
-      checkNumber("roundTripMs", roundTripMs, 0, 2 * MAX_LATENCY_MS),
-    );
+  /** @param {number} offsetMs */
+  setTimingOffset(offsetMs) {
+    checkNumber("offsetMs", offsetMs, -MAX_LATENCY_MS, MAX_LATENCY_MS);
+    this.#device.latency.offsetMs = offsetMs;
     this.#updateTiming();
   }
 
@@ -222,6 +212,7 @@ export class BrowserClient {
   #handleMessage(message) {
     if (message.type === "status") {
       this.#updateTiming();
+      this.#updateLeak();
       this.#emitEvent("status", this.getStatus());
     } else if (message.type === "joined") {
       this.#handleJoin(message);
@@ -266,19 +257,23 @@ export class BrowserClient {
   }
 
   #updateTiming() {
-    this.#device.updateLatency(this.#shared);
+    this.#device.updateLatency(this.#shared, this.#session.status.echo);
     const timing = this.#device.latency.getTiming();
-    if (timing.reason !== this.#timingReason) {
-      this.#timingReason = timing.reason;
-      this.#postTiming();
-      this.#emitEvent("timing", timing);
-    }
-    return timing;
+    if (timing.reason === this.#timingReason) return;
+    this.#timingReason = timing.reason;
+    this.#emitEvent("timing", timing);
   }
 
-  #postTiming() {
-    const isVerified = this.#timingReason === null;
-    this.#session.postMessage({ type: "setTimingVerified", isVerified });
+  #getLeak() {
+    const { leakGainDb, voiceGainDb } = this.#session.status.echo;
+    return { isDetected: leakGainDb !== null, gainDb: leakGainDb, voiceGainDb };
+  }
+
+  #updateLeak() {
+    const leak = this.#getLeak();
+    if (leak.isDetected === this.#isLeakDetected) return;
+    this.#isLeakDetected = leak.isDetected;
+    this.#emitEvent("leak", leak);
   }
 
   /**

@@ -3,6 +3,16 @@
 /** JSON with a "type". src/client/wasm/browser_client.cpp reads and writes the fields. */
 export type Message = Record<string, any>;
 
+/** The "echo" of a "status": what the module measures of the output in the microphone. */
+export interface EchoStatus {
+  isVerified: boolean;
+  /** Null unless it is being measured now. */
+  roundTripMs: number | null;
+  unverifiedFromMs: number | null;
+  leakGainDb: number | null;
+  voiceGainDb: number;
+}
+
 /** Of src/client/wasm/exports.cpp. */
 export interface ModuleExports {
   __wasm_call_ctors(): void;

@@ -139,7 +139,7 @@ export class Session {
   }
 
   /**
-   * Returns the value of the module's "result".
+   * Resolves at the module's "result".
    * @param {Message} message
    */
   async sendRequest(message) {
@@ -204,11 +204,11 @@ export class Session {
   }
 
   /** @param {Message} result */
-  #settleRequest({ requestId, error, value }) {
+  #settleRequest({ requestId, error }) {
     const request = this.#pendingRequests.get(requestId);
     this.#pendingRequests.delete(requestId);
     if (error) request?.reject(decodeError(error));
-    else request?.resolve(value);
+    else request?.resolve(undefined);
   }
 
   /** @param {string} reason */

@@ -18,7 +18,6 @@ class SessionHost {
   #sockets = new Map();
   #timerId = 0;
   #clockOffsetMs = Infinity;
-  #stallCount = 0;
   #isStopped = false;
 
   /**
@@ -78,7 +77,6 @@ class SessionHost {
   #callModule(action = () => {}) {
     if (this.#isStopped) return;
     try {
-      this.#detectAudioStall();
       action();
       const delayMs = this.#instance.poll() - performance.now();
       clearTimeout(this.#timerId);
@@ -88,14 +86,6 @@ class SessionHost {
       this.#isStopped = true;
       postMessage({ type: "crashed", reason: String(error) });
     }
-  }
-
-  /** The page sees the stall too, but its thread may be blocked. */
-  #detectAudioStall() {
-    const stallCount = Atomics.load(this.#shared.stallCount, 0);
-    if (stallCount === this.#stallCount) return;
-    this.#stallCount = stallCount;
-    this.#instance.receiveMessage({ type: "setTimingVerified", isVerified: false }, NO_BYTES);
   }
 
   /** Date.now() is rounded down, so the smallest offset is the most exact. */

@@ -73,14 +73,33 @@ export interface Room {
 
 /** Whether the voice is known to be on the beat. */
 export interface Timing {
+  /**
+   * The microphone hears the output, and in the last 0.8 s its delay was within 5 ms of
+   * `roundTripMs`. It is false with headphones, and in silence.
+   */
   isVerified: boolean;
   /**
-   * Why it is not: the latency is the browser's estimate or the app's, or since the calibration the
-   * audio had an underrun or the device changed.
+   * Why it is not. "not_calibrated": the latency is the browser's estimate. "not_measured": it is an
+   * earlier measurement. "underrun", "device_changed": the same, but the voice has probably moved
+   * since. "set_by_app": `offsetMs` is not 0.
    */
-  reason: "not_calibrated" | "set_by_app" | "underrun" | "device_changed" | null;
-  /** The sum of the input and output latency that is in use. */
+  reason: "not_calibrated" | "not_measured" | "underrun" | "device_changed" | "set_by_app" | null;
+  /** The sum of the input and output latency that is in use, with `offsetMs`. */
   roundTripMs: number;
+  /** By `Client.setTimingOffset`. */
+  offsetMs: number;
+  /** The song position since which the voice is unverified. Null if verified, or outside a take. */
+  unverifiedFromMs: number | null;
+}
+
+/** The backing track and the other voices in this member's microphone, and so in its stem. */
+export interface Leak {
+  /** `gainDb` is at least -30. Ask the singer to wear headphones. */
+  isDetected: boolean;
+  /** From the output to the microphone, at the frequency where it is largest. Null if not detected. */
+  gainDb: number | null;
+  /** At most 0. The client plays the other voices at this gain, so that the room does not howl. */
+  voiceGainDb: number;
 }
 
 export interface LinkStatus {
@@ -118,6 +137,7 @@ export interface Status {
   link: LinkStatus;
   spool: SpoolStatus;
   timing: Timing;
+  leak: Leak;
   /** By `Client.setMuted`. */
   isMuted: boolean;
 }
@@ -154,6 +174,8 @@ export interface ClientEvents {
   status: Status;
   /** `isVerified` or `reason` has changed. */
   timing: Timing;
+  /** `isDetected` has changed. */
+  leak: Leak;
   /** The device's real sample rate cannot be followed, so the voice has gaps or is off the beat. */
   deviceError: CuckooError;
   /** The spool cannot write the current take, so closing the tab would lose its unsaved frames. */
@@ -199,13 +221,13 @@ export interface Client {
   setDataSaver(isEnabled: boolean): void;
 
   /**
-   * Plays three chirps in 3.3 s, finds them in the microphone, and uses the measured latency. It
-   * holds for this page load only. Rejects with "not_found" if the microphone does not hear the
-   * output, as with headphones, and with "conflict" during a song or if the latency varies.
+   * Plays soft noise for 1 to 3 s, until the latency and the leak are measured. They hold for this
+   * page load only. Rejects with "not_found" if the microphone does not hear the output, as with
+   * headphones, and with "conflict" during a song. The client measures from a song by itself.
    */
   calibrate(): Promise<Timing>;
-  /** Corrects the latency by ear, from 0 to 1,000 ms. More moves the voice earlier. */
-  setRoundTripLatency(roundTripMs: number): void;
+  /** Corrects the latency by ear, by -500 to 500 ms. More moves the voice earlier. */
+  setTimingOffset(offsetMs: number): void;
 
   // Each of these resolves when the room has applied the command.
   play(): Promise<void>;

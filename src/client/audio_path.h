@@ -27,6 +27,8 @@ class AudioPath {
                      std::span<float> output, std::span<SongPosition> positions);
   /// Audio thread: the position of the last block that was given `positions`.
   [[nodiscard]] SongPosition get_backing_position() const { return backing_position_; }
+  /// Audio thread: scales the other members' voices in the output.
+  void set_voice_gain(float gain) { player_.set_voice_gain(gain); }
 
   /// Network thread: the sink to construct the Client with.
   Client::MixFrameSink get_mix_frame_sink();

@@ -93,7 +93,9 @@ CaptureReport CaptureSchedule::finish_frame(const Timing& timing, const DeviceBl
       .ready_at = get_send_time(block),
       .is_complete = !overlaps_frame(latency_gap_) &&
                      std::ranges::none_of(get_output_map().get_recent_gaps(), overlaps_frame),
-      .device_latency = block.latency.input + block.latency.output};
+      .device_latency = block.latency.input + block.latency.output,
+      .first_input_index = get_input_index(position),
+      .last_input_index = get_ready_index()};
   ++tick_;
   skip_silent_frames();
   return report;

@@ -21,6 +21,9 @@ struct CaptureReport {
   ByteSpan reduced_payload;
   /// The sum of the device's input and output latency.
   Duration device_latency{};
+  /// The first and the last of the device's input samples in the frame, as DeviceBlock::index.
+  double first_input_index = 0;
+  double last_input_index = 0;
 };
 
 /// One period of playout. Ticks and stamps strictly increase.

@@ -64,6 +64,7 @@ void MixPlayer::append_frame(const Timing& timing, PlayoutReport report, int len
   audio::PcmFrame mix;
   decoder_.decode_frame(report.is_concealed ? ByteSpan() : payload.get_bytes(), mix);
   fade_long_concealment(report.is_concealed, mix);
+  apply_voice_gain(mix);
 
   const int64_t position = int64_t{report.tick} * kFrameSamples - report.delay_samples;
   audio::PcmFrame samples{};
@@ -89,6 +90,13 @@ void MixPlayer::append_side_frame(const Timing& timing, int64_t position, int le
   if (!timing.is_singer) played_timeline_.read_backing(*side_track_, position, samples);
   if (!previous_period_.end_position) fade_in(samples);
   side_ring_.append_samples(side_stretcher_.splice_frame(samples, length_change));
+}
+
+void MixPlayer::apply_voice_gain(audio::PcmFrame& mix) {
+  const float start_gain = std::exchange(voice_gain_, target_voice_gain_);
+  if (start_gain == 1 && voice_gain_ == 1) return;
+  for (int i = 0; i < kFrameSamples; ++i)
+    mix[i] *= std::lerp(start_gain, voice_gain_, static_cast<float>(i) / kFrameSamples);
 }
 
 // libopus settles on noise at the signal's quietest recent level, which for a held note is loud.

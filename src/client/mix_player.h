@@ -24,6 +24,9 @@ class MixPlayer {
   void render_block(const Timing& timing, const DeviceBlock& block, std::span<float> output,
                     std::span<float> side, std::span<SongPosition> positions);
 
+  /// Scales the other members' voices, from the next frame on.
+  void set_voice_gain(float gain) { target_voice_gain_ = gain; }
+
   [[nodiscard]] uint32_t get_concealed_count() const { return schedule_.get_concealed_count(); }
 
  private:
@@ -36,6 +39,7 @@ class MixPlayer {
   void append_period(const Timing& timing, const DeviceBlock& block, double start_index);
   void append_frame(const Timing& timing, PlayoutReport report, int length_change);
   void append_side_frame(const Timing& timing, int64_t position, int length_change);
+  void apply_voice_gain(audio::PcmFrame& mix);
   void fade_long_concealment(bool is_concealed, audio::PcmFrame& mix);
   [[nodiscard]] SongPosition get_song_position() const;
 
@@ -47,6 +51,8 @@ class MixPlayer {
   PlayedTimeline played_timeline_;
   audio::Decoder decoder_;
   int consecutive_concealed_count_ = 0;
+  float voice_gain_ = 1;
+  float target_voice_gain_ = 1;
   audio::TimeStretcher stretcher_;
   audio::SampleRing ring_{2048};
   /// With a `side_track_`, these get the same splices and indices as the two above.

@@ -39,10 +39,10 @@ class RangeOrderChecker {
   Stamp end_;
 };
 
-Status check_ranges(const FrameRanges& ranges) {
-  if (ranges.size() > kMaxDeclaredRanges) {
+Status check_ranges(const FrameRanges& ranges, int max_range_count = kMaxDeclaredRanges) {
+  if (ranges.size() > max_range_count) {
     return make_capture_error(
-        fmt::format("a list has {} ranges; the limit is {}", ranges.size(), kMaxDeclaredRanges));
+        fmt::format("a list has {} ranges; the limit is {}", ranges.size(), max_range_count));
   }
   RangeOrderChecker checker;
   for (const pb::FrameRange& range : ranges) {
@@ -60,6 +60,8 @@ Status check_declaration(const pb::CaptureDeclaration& declaration) {
     return make_capture_error(fmt::format("the declaration's version is {}; the limit is {}",
                                           declaration.version(), kMaxDeclarationVersion));
   }
+  if (Status status = check_ranges(declaration.verified_ranges(), kMaxVerifiedRanges); !status)
+    return status;
   return check_ranges(declaration.ranges());
 }
 
@@ -118,6 +120,32 @@ void append_position(FrameRanges& ranges, uint32_t segment, uint32_t frame_index
   ranges.rbegin()->set_frame_count(ranges.rbegin()->frame_count() + 1);
 }
 
+FrameRanges subtract_ranges(const FrameRanges& ranges, const FrameRanges& excluded) {
+  FrameRanges remaining;
+  auto next = excluded.begin();
+  for (const pb::FrameRange& range : ranges) {
+    uint32_t first_index = range.first_frame_index();
+    const uint32_t end_index = first_index + range.frame_count();
+    const auto keep_until = [&](uint32_t index) {
+      if (index <= first_index) return;
+      pb::FrameRange& part = *remaining.Add();
+      part.set_segment(range.segment());
+      part.set_first_frame_index(first_index);
+      part.set_frame_count(index - first_index);
+    };
+    for (; next != excluded.end() &&
+           Stamp{next->segment(), next->first_frame_index()} < Stamp{range.segment(), end_index};
+         ++next) {
+      if (next->segment() != range.segment()) continue;
+      keep_until(next->first_frame_index());
+      first_index = std::max(first_index, next->first_frame_index() + next->frame_count());
+      if (first_index > end_index) break;
+    }
+    keep_until(end_index);
+  }
+  return remaining;
+}
+
 StampInterval get_unlisted_interval(const pb::CaptureDeclaration& declaration) {
   const auto get_end = [](const pb::FrameRange& range) {
     return Stamp{range.segment(), range.first_frame_index() + range.frame_count()};
@@ -140,18 +168,10 @@ void add_declared_frame(pb::CaptureDeclaration& declaration, Stamp stamp, ByteSp
                                  hash_frame(stamp.segment, stamp.frame_index, payload));
 }
 
-void mark_timing_unverified(pb::CaptureDeclaration& declaration) {
-  if (declaration.has_first_unverified_frame()) return;
-  uint32_t remaining_count = kUnverifiedMarginFrames;
-  const FrameRanges& ranges = declaration.ranges();
-  for (auto range = ranges.rbegin(); range != ranges.rend() && remaining_count > 0; ++range) {
-    const uint32_t count = std::min(remaining_count, range->frame_count());
-    remaining_count -= count;
-    pb::FrameRange& frame = *declaration.mutable_first_unverified_frame();
-    frame.set_segment(range->segment());
-    frame.set_first_frame_index(range->first_frame_index() + range->frame_count() - count);
-    frame.set_frame_count(1);
-  }
+void add_verified_frame(pb::CaptureDeclaration& declaration, Stamp stamp) {
+  FrameRanges& ranges = *declaration.mutable_verified_ranges();
+  append_position(ranges, stamp.segment, stamp.frame_index);
+  if (ranges.size() > kMaxVerifiedRanges) ranges.RemoveLast();
 }
 
 void remove_declared_frame(pb::CaptureDeclaration& declaration, Stamp stamp, ByteSpan payload) {

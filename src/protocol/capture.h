@@ -21,6 +21,7 @@ inline constexpr std::string_view kUploadContentType = "audio/vnd.cuckoo.upload.
 inline constexpr uint32_t kMaxCapturedFrameIndex = 2 * kMaxFrameIndex;
 inline constexpr size_t kMaxUploadFrames = 500;
 inline constexpr int kMaxDeclaredRanges = 4096;
+inline constexpr int kMaxVerifiedRanges = 256;
 inline constexpr size_t kMaxUploadBytes = 256 << 10;
 /// A take accepts uploads for this long after the last stamp that its room played.
 inline constexpr Duration kUploadPeriod = 7 * 24h;
@@ -37,6 +38,9 @@ uint64_t hash_frame(uint32_t segment, uint32_t frame_index, ByteSpan payload);
 
 /// The position must follow every position of `ranges`.
 void append_position(FrameRanges& ranges, uint32_t segment, uint32_t frame_index);
+
+/// Returns the positions of `ranges` that `excluded` lacks. Both are in stamp order.
+FrameRanges subtract_ranges(const FrameRanges& ranges, const FrameRanges& excluded);
 
 /// The stamps, without a take number, from `begin` to before `end`.
 struct StampInterval {
@@ -55,10 +59,8 @@ StampInterval get_unlisted_interval(const pb::CaptureDeclaration& declaration);
 /// `stamp` must follow every position that `declaration` lists.
 void add_declared_frame(pb::CaptureDeclaration& declaration, Stamp stamp, ByteSpan payload);
 
-/// A client can learn of an underrun this long after it.
-inline constexpr uint32_t kUnverifiedMarginFrames = 100;
-/// Unless it is set, sets first_unverified_frame to cover the newest kUnverifiedMarginFrames.
-void mark_timing_unverified(pb::CaptureDeclaration& declaration);
+/// `stamp` must follow every verified position. Past kMaxVerifiedRanges, it stays unverified.
+void add_verified_frame(pb::CaptureDeclaration& declaration, Stamp stamp);
 /// Does nothing unless `stamp` is listed, or is in the unlisted interval.
 void remove_declared_frame(pb::CaptureDeclaration& declaration, Stamp stamp, ByteSpan payload);
 

@@ -17,21 +17,36 @@ pb::CaptureDeclaration declare_stamps(const std::set<Stamp>& stamps) {
   return declaration;
 }
 
-TEST(CaptureTest, UnverifiedTimingStartsAMarginEarlierAndNeverMoves) {
-  const auto mark_timing = [](pb::CaptureDeclaration& declaration) {
-    mark_timing_unverified(declaration);
-    const pb::FrameRange& frame = declaration.first_unverified_frame();
-    return Stamp{frame.segment(), frame.first_frame_index()};
-  };
-  pb::CaptureDeclaration short_run = declare_stamps({{2, 7}, {2, 8}});
-  EXPECT_EQ(mark_timing(short_run), (Stamp{2, 7}));
+TEST(CaptureTest, SubtractingRangesEqualsSubtractingTheirPositions) {
+  SeededRandom random(1);
+  for (int round = 0; round < 200; ++round) {
+    std::array<std::set<Stamp>, 2> stamps;
+    for (std::set<Stamp>& set : stamps) {
+      for (size_t count = random.draw_index(120); count > 0; --count) {
+        set.insert({static_cast<uint32_t>(1 + random.draw_index(3)),
+                    static_cast<uint32_t>(random.draw_index(20))});
+      }
+    }
+    pb::CaptureDeclaration actual;
+    *actual.mutable_ranges() =
+        subtract_ranges(declare_stamps(stamps[0]).ranges(), declare_stamps(stamps[1]).ranges());
+    std::erase_if(stamps[0], [&](Stamp stamp) { return stamps[1].contains(stamp); });
+    pb::CaptureDeclaration expected = declare_stamps(stamps[0]);
+    expected.clear_frame_hash_sum();
+    ASSERT_EQ(actual.DebugString(), expected.DebugString());
+  }
+}
 
-  pb::CaptureDeclaration long_run;
-  for (uint32_t index = 0; index < 330; ++index)
-    add_declared_frame(long_run, {index < 300 ? 1U : 4U, index}, kCapturedPayload);
-  EXPECT_EQ(mark_timing(long_run), (Stamp{1, 330 - kUnverifiedMarginFrames}));
-  add_declared_frame(long_run, {4, 330}, kCapturedPayload);
-  EXPECT_EQ(mark_timing(long_run), (Stamp{1, 330 - kUnverifiedMarginFrames}));
+TEST(CaptureTest, FramesPastTheLimitOfVerifiedRangesStayUnverified) {
+  pb::CaptureDeclaration declaration;
+  declaration.set_instance_id(1);
+  declaration.set_version(1);
+  for (uint32_t index = 0; index < 4 * kMaxVerifiedRanges; index += 2)
+    add_verified_frame(declaration, {1, index});
+  EXPECT_EQ(declaration.verified_ranges_size(), kMaxVerifiedRanges);
+  EXPECT_TRUE(parse_declaration(as_byte_span(declaration.SerializeAsString())));
+  append_position(*declaration.mutable_verified_ranges(), 2, 0);
+  EXPECT_FALSE(parse_declaration(as_byte_span(declaration.SerializeAsString())));
 }
 
 TEST(CaptureTest, RemovingFramesEqualsNeverAddingThem) {

@@ -16,7 +16,9 @@ async function createProject(directory) {
   fs.mkdirSync(directory);
   fs.writeFileSync(`${directory}/package.json`, '{"private": true, "type": "module"}');
   await runProgram("npm", ["install", "--offline", "--no-audit", PACKAGE_FILE], { cwd: directory });
-  fs.copyFileSync("tests/browser/page.js", `${directory}/page.js`);
+  for (const name of ["page.js", "noise_track.js"]) {
+    fs.copyFileSync(`tests/browser/${name}`, `${directory}/${name}`);
+  }
   fs.writeFileSync(`${directory}/favicon.ico`, "");
   fs.writeFileSync(`${directory}/index.html`, '<script type="module" src="page.js"></script>');
 }
@@ -171,6 +173,16 @@ export class BrowserFixture {
       const entries = participants.map((participant) => [participant.name, findStem(participant)]);
       return { ...take, stemsByName: Object.fromEntries(entries) };
     });
+  }
+
+  /** Returns the samples of the member `name` in the complete take, at 48 kHz. */
+  async readStem(takeId, name) {
+    const directory = `${this.cluster.directory}/${takeId}`;
+    if (!fs.existsSync(directory)) {
+      await this.waitForTake(takeId);
+      await this.cluster.runCommand("take", "export", takeId, "--output-dir", directory);
+    }
+    return new Int16Array(fs.readFileSync(`${directory}/${name}.wav`).buffer, 44);
   }
 
   async #stop() {

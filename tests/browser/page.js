@@ -1,5 +1,6 @@
 // The web app under test. It imports the installed package, and the tests call `window.app`.
 import { createClient, uploadSpool } from "./node_modules/cuckoo-stage-client/src/index.js";
+import { synthesizeNoiseTrack } from "./noise_track.js";
 
 const FFT_SIZE = 8192;
 
@@ -9,7 +10,7 @@ window.app = {
   events: [],
 
   /** Without `toneHz`, uses the microphone. `loopDelayMs` feeds the output back in its place. */
-  async start({ coordinators, toneHz, loopDelayMs, sampleRate }) {
+  async start({ coordinators, toneHz, loopDelayMs, loopGain = 1, sampleRate }) {
     const audioContext = new AudioContext({ sampleRate });
     let microphone;
     if (toneHz) {
@@ -17,13 +18,16 @@ window.app = {
       microphone = oscillator.connect(new GainNode(audioContext, { gain: 0.25 }));
       oscillator.start();
     } else if (loopDelayMs) {
-      microphone = new DelayNode(audioContext, { delayTime: loopDelayMs / 1000 });
+      microphone = this.loop = new DelayNode(audioContext, { delayTime: loopDelayMs / 1000 });
     }
     this.client = await createClient({ coordinators, microphone, audioContext });
-    if (loopDelayMs) this.client.outputNode.connect(microphone);
+    if (loopDelayMs) {
+      const speaker = new GainNode(audioContext, { gain: loopGain });
+      this.client.outputNode.connect(speaker).connect(microphone);
+    }
     this.analyser = new AnalyserNode(audioContext, { fftSize: FFT_SIZE, smoothingTimeConstant: 0 });
     this.client.outputNode.connect(this.analyser);
-    for (const name of ["joined", "command", "timing", "deviceError", "ended"]) {
+    for (const name of ["joined", "command", "timing", "leak", "deviceError", "ended"]) {
       this.client.on(name, (value) => this.events.push({ name, value }));
     }
   },
@@ -49,6 +53,12 @@ window.app = {
     const track = new AudioBuffer({ sampleRate, length, numberOfChannels: 2 });
     const getSample = (_, index) => 0.4 * Math.sin((2 * Math.PI * toneHz * index) / sampleRate);
     track.copyToChannel(Float32Array.from({ length }, getSample), 0);
+    return this.client.setBacking(track);
+  },
+
+  setBackingNoise(durationSeconds) {
+    const track = new AudioBuffer({ sampleRate: 48000, length: durationSeconds * 48000 });
+    track.copyToChannel(synthesizeNoiseTrack(durationSeconds), 0);
     return this.client.setBacking(track);
   },
 

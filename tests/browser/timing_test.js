@@ -1,120 +1,109 @@
 import assert from "node:assert/strict";
-import fs from "node:fs";
 import { test } from "node:test";
 
 import { LatencyTracker } from "../../browser/src/latency_tracker.js";
 import { waitUntil } from "../system/cluster.js";
+import { measureBeat } from "./beat.js";
 import { BrowserFixture } from "./fixture.js";
 
 const LOOP_DELAY_MS = 180;
 
-test("only a calibration without a disturbance verifies the timing", () => {
+test("the latency is the last measurement or the browser's figure, plus the offset", () => {
   const tracker = new LatencyTracker();
-  const getReason = () => tracker.getTiming().reason;
+  const recordEcho = (roundTripMs, isVerified = false) =>
+    tracker.recordEcho({ roundTripMs, isVerified, unverifiedFromMs: null }, true);
+  const getTiming = () => [tracker.getTiming().reason, tracker.getTiming().roundTripMs];
   tracker.setReportedLatency({ inputMs: 10, outputMs: 40 });
   tracker.recordDisturbance("underrun");
-  assert.deepEqual(tracker.getTiming(), {
-    isVerified: false,
-    reason: "not_calibrated",
-    roundTripMs: 50,
-  });
+  assert.deepEqual(getTiming(), ["not_calibrated", 50]);
 
-  tracker.beginCalibration();
-  tracker.finishCalibration(30);
-  assert.deepEqual(tracker.getTiming(), { isVerified: true, reason: null, roundTripMs: 30 });
+  recordEcho(30);
+  assert.deepEqual(getTiming(), ["not_measured", 30]);
   assert.deepEqual(tracker.getLatency(), { inputMs: 0, outputMs: 30 });
+  recordEcho(31, true);
+  assert.deepEqual(getTiming(), [null, 30]);
+  recordEcho(null);
   tracker.recordDisturbance("underrun");
-  assert.equal(getReason(), "underrun");
+  assert.deepEqual(getTiming(), ["underrun", 30]);
 
-  tracker.beginCalibration();
-  tracker.recordDisturbance("device_changed");
-  tracker.finishCalibration(900);
-  assert.equal(getReason(), "device_changed");
+  recordEcho(900);
   assert.deepEqual(tracker.getLatency(), { inputMs: 500, outputMs: 400 });
-
-  tracker.beginCalibration();
-  tracker.finishCalibration(80);
-  tracker.setRoundTrip(80);
-  assert.equal(getReason(), "set_by_app");
+  tracker.offsetMs = -20;
+  assert.deepEqual(getTiming(), ["set_by_app", 880]);
 });
 
-/** Returns, for each second of the stem that has a click, its distance from the beat in ms. */
-function measureClickOffsetsMs(wavPath) {
-  const samples = new Int16Array(fs.readFileSync(wavPath).buffer, 44);
-  const offsetsMs = [];
-  for (let start = 24000; start + 48000 <= samples.length; start += 48000) {
-    const index = samples.subarray(start, start + 48000).findIndex((sample) => sample > 8000);
-    if (index >= 0) offsetsMs.push((index - 24000) / 48);
-  }
-  return offsetsMs;
+/** Waits until the tab has verified its timing, with a loop of `delayMs`, for 500 ms of the song. */
+async function waitForVerifiedTiming(tab, delayMs) {
+  let startMs = null;
+  await waitUntil(async () => {
+    const [{ timing }, positionMs] = await tab.evaluate(({ client }) => [
+      client.getStatus(),
+      client.getBackingPositionMs(),
+    ]);
+    // A cycle in the graph adds up to one block of 128 samples.
+    const isVerified = timing.isVerified && Math.abs(timing.roundTripMs - delayMs - 1.5) < 2;
+    startMs = isVerified ? (startMs ?? positionMs) : null;
+    return startMs !== null && positionMs > Math.max(startMs, 1500) + 500;
+  });
 }
 
-// The loop is inside the audio graph, so the machine's load does not change its delay.
+// The loop is inside the audio graph, so the machine's load does not change its delay, and the
+// browser reports nothing when the test does.
 for (const sampleRate of [48000, 44100]) {
-  test(`a calibrated voice at ${sampleRate} Hz is saved on the beat`, async (t) => {
+  test(`at ${sampleRate} Hz, a voice is realigned, and verified only on the beat`, async (t) => {
     const fixture = await BrowserFixture.start(t);
     const tab = await fixture.joinRoom("alto", { loopDelayMs: LOOP_DELAY_MS, sampleRate });
+    const setLoopDelay = (delayMs) =>
+      tab.evaluate((app, delayMs) => (app.loop.delayTime.value = delayMs / 1000), delayMs);
     assert.equal((await tab.getStatus()).timing.reason, "not_calibrated");
     const { roundTripMs } = await tab.evaluate((app) => app.client.calibrate());
-    // A cycle in the graph adds up to one block of 128 samples.
     assert.ok(Math.abs(roundTripMs - LOOP_DELAY_MS - 1.5) < 2, `measured ${roundTripMs} ms`);
 
-    await tab.evaluate(async ({ client }) => {
-      const track = new AudioBuffer({ sampleRate: 48000, length: 120 * 48000 });
-      for (let second = 1; second < 120; second++) {
-        track.getChannelData(0).fill(0.5, 48000 * second, 48000 * second + 96);
-      }
-      await client.setBacking(track);
-      await client.play();
-    });
-    await waitUntil(() => tab.evaluate((app) => app.client.getBackingPositionMs() > 10_000));
+    await tab.evaluate((app) => app.setBackingNoise(120).then(() => app.client.play()));
+    await waitForVerifiedTiming(tab, LOOP_DELAY_MS);
     const calibrate = (app) => app.getErrorCode(app.client.calibrate());
     assert.equal(await tab.evaluate(calibrate), "conflict");
+    await setLoopDelay(LOOP_DELAY_MS + 30);
+    await waitForVerifiedTiming(tab, LOOP_DELAY_MS + 30);
+    // The take ends before this shift can be measured.
+    await setLoopDelay(LOOP_DELAY_MS + 50);
     const { takeId } = (await tab.getStatus()).room;
     await tab.evaluate((app) => app.client.stop());
-    await fixture.waitForTake(takeId);
-    await fixture.cluster.checkExport(takeId, ["alto"]);
-    const offsetsMs = measureClickOffsetsMs(`${fixture.cluster.directory}/${takeId}/alto.wav`);
-    const medianMs = offsetsMs.sort((a, b) => a - b)[offsetsMs.length >> 1];
-    assert.ok(Math.abs(medianMs) < 2, `the clicks are off by ${offsetsMs} ms`);
+
+    const frames = await measureBeat(fixture, takeId, "alto");
+    const verifiedFrames = frames.filter(({ isVerified }) => isVerified);
+    assert.deepEqual(
+      verifiedFrames.filter(({ offsetMs }) => Math.abs(offsetMs) >= 2),
+      [],
+    );
+    const shiftMs = frames.find(({ offsetMs }) => Math.abs(offsetMs - 30) < 2).positionMs;
+    assert.ok(verifiedFrames[0].positionMs < shiftMs && verifiedFrames.at(-1).positionMs > shiftMs);
   });
 }
 
-test("the status and the take say that the timing is unverified", async (t) => {
+test("without a loop, the status and the take say from where the timing is unverified", async (t) => {
   const fixture = await BrowserFixture.start(t);
-  const headphones = await fixture.joinRoom("headphones", { toneHz: 750 });
-  const speaker = await fixture.joinRoom("speaker", { loopDelayMs: LOOP_DELAY_MS });
+  const tab = await fixture.joinRoom("headphones", { toneHz: 750 });
   await fixture.joinNativeSinger("native", 375);
-  await headphones.evaluate((app) => app.client.setMuted(true));
-  const calibrate = (app) => app.getErrorCode(app.client.calibrate());
-  assert.deepEqual(await Promise.all([headphones, speaker].map((tab) => tab.evaluate(calibrate))), [
-    "not_found",
-    "success",
-  ]);
-  await headphones.evaluate((app) => app.client.setMuted(false));
-  await speaker.evaluate((app) => app.client.play());
-  await waitUntil(() => speaker.evaluate((app) => app.client.getBackingPositionMs() > 5000));
-  const { timing, room } = await speaker.getStatus();
+  assert.equal(await tab.evaluate((app) => app.getErrorCode(app.client.calibrate())), "not_found");
+  await tab.evaluate((app) => app.setBackingNoise(120).then(() => app.client.play()));
+  await tab.waitForSavedFrames();
+  const { timing, leak, room } = await tab.getStatus();
+  assert.deepEqual([timing.isVerified, timing.reason], [false, "not_calibrated"]);
+  assert.deepEqual(leak, { isDetected: false, gainDb: null, voiceGainDb: 0 });
 
-  // This processor stalls the audio thread once.
-  await speaker.evaluate(async ({ client: { audioContext } }) => {
-    const source = `registerProcessor("stall", class extends AudioWorkletProcessor {
-      process() { for (const end = Date.now() + 150; Date.now() < end; ); return false; } });`;
-    const url = URL.createObjectURL(new Blob([source], { type: "text/javascript" }));
-    await audioContext.audioWorklet.addModule(url);
-    new AudioWorkletNode(audioContext, "stall").connect(audioContext.destination);
+  const corrected = await tab.evaluate(({ client }) => {
+    client.setTimingOffset(25);
+    return client.getStatus().timing;
   });
-  await waitUntil(async () => (await speaker.getStatus()).timing.reason === "underrun");
-  await speaker.waitForSavedFrames();
-  assert.equal((await headphones.getStatus()).timing.reason, "not_calibrated");
-  await speaker.evaluate((app) => app.client.stop());
+  assert.deepEqual([corrected.reason, corrected.offsetMs], ["set_by_app", 25]);
+  assert.ok(Math.abs(corrected.roundTripMs - timing.roundTripMs - 25) < 0.01);
+  await tab.evaluate((app) => app.client.stop());
 
-  const { stemsByName } = await fixture.waitForTake(room.takeId);
-  const getFirstIndex = (name) => stemsByName[name].unverified_timing_from?.frame_index;
-  assert.equal(getFirstIndex("native"), undefined);
-  assert.equal(getFirstIndex("headphones"), stemsByName.headphones.ranges[0].first_frame_index);
-  // On a loaded machine, the speaker's tab has had an underrun of its own before the stall.
-  assert.ok(getFirstIndex("speaker") >= (timing.isVerified ? 100 : 0));
+  const { headphones, native } = (await fixture.waitForTake(room.takeId)).stemsByName;
+  assert.equal(native.unverified_timing_from, undefined);
+  assert.deepEqual(headphones.unverified_timing_ranges, headphones.ranges);
+  assert.equal(headphones.unverified_timing_from.frame_index, timing.unverifiedFromMs / 20);
   const { stdout } = await fixture.cluster.runCommand("take", "show", room.takeId);
-  assert.equal(stdout.match(/may be off the beat/g).length, 2);
+  assert.equal(stdout.match(/may be off the beat/g).length, 1);
 });

@@ -70,9 +70,14 @@ void print_take(const api::Take& take) {
   for (const api::Stem& stem : take.stems()) {
     if (!stem.has_unverified_timing_from()) continue;
     const api::FramePosition& position = stem.unverified_timing_from();
+    uint32_t unverified_count = 0;
+    for (const api::FrameRun& run : stem.unverified_timing_ranges())
+      unverified_count += run.frame_count();
     fmt::print(
-        "member {} may be off the beat from {:.2f} s of segment {}: its latency is unknown\n",
-        stem.member_id(), to_seconds(kFrameDuration * position.frame_index()), position.segment());
+        "member {} may be off the beat from {:.2f} s of segment {}: its latency is unknown in {} "
+        "of {} frames\n",
+        stem.member_id(), to_seconds(kFrameDuration * position.frame_index()), position.segment(),
+        unverified_count, stem.frame_count());
   }
   print_passes(take);
 }

@@ -101,9 +101,8 @@ class RoomSession final : public Session, public std::enable_shared_from_this<Ro
   void request_levels() override { media_.get_traffic().request_levels(); }
   void set_audio_report(const AudioReport& report) override { media_.set_audio_report(report); }
   void set_data_saver(bool is_enabled) override { media_.get_traffic().set_data_saver(is_enabled); }
-  void set_timing_unverified(bool is_unverified) override {
-    recorder_.set_timing_unverified(is_unverified);
-  }
+  void require_timing_verification() override { recorder_.require_timing_verification(); }
+  void mark_timing_verified(Stamp stamp) override { recorder_.mark_timing_verified(stamp); }
   [[nodiscard]] size_t get_reduced_payload_bytes() const override {
     return media_.get_reduced_payload_bytes();
   }

@@ -150,8 +150,10 @@ class Session {
   virtual void request_levels() = 0;
   /// Replaces SessionOptions::saves_data.
   virtual void set_data_saver(bool is_enabled) = 0;
-  /// While set, each take that gets a frame records that this voice may be off the beat.
-  virtual void set_timing_unverified(bool is_unverified) = 0;
+  /// Call it before the join completes. See CaptureDeclaration::needs_timing_verification.
+  virtual void require_timing_verification() = 0;
+  /// Call it in stamp order, for submitted frames. Does nothing once the take is declared.
+  virtual void mark_timing_verified(Stamp stamp) = 0;
 
   /// Assigns command.id if it is 0, and retries. Any error but kUnknownOutcome is a rejection.
   virtual Future<Result<pb::RoomEvent>> send_command(pb::Command command) = 0;

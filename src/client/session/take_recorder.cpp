@@ -83,6 +83,7 @@ void TakeRecorder::open_take(const pb::RoomState& state, uint32_t take_number) {
   newest_take_number_ = take_number;
   takes_.push_back(spool_.open_take({state.room_id(), take_number}, instance_id_, upload_token_));
   takes_.back()->set_observer(&observer_);
+  if (needs_timing_verification_) takes_.back()->require_timing_verification();
   unknown_takes_->exclude_known_takes(newest_take_number_, scheduler_.get_wall_time());
   hold_seal(state);
 }
@@ -98,7 +99,11 @@ void TakeRecorder::add_frame(const CapturedFrame& frame) {
   if (!frame.stamp.is_recorded()) return;
   spool::SpooledTake& take = *find_take(frame.stamp.take_number);
   take.add_frame(frame.stamp, frame.payload);
-  if (is_timing_unverified_) take.mark_timing_unverified();
+}
+
+void TakeRecorder::mark_timing_verified(Stamp stamp) {
+  spool::SpooledTake* take = find_take(stamp.take_number);
+  if (take != nullptr && !take->is_closed()) take->add_verified_frame(stamp);
 }
 
 void TakeRecorder::advance_takes(const pb::RoomState& state, Stamp min_capture_stamp) {

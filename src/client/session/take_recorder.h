@@ -31,7 +31,8 @@ class TakeRecorder {
   void add_frame(const CapturedFrame& frame);
   /// Requires accepts_stamp(), and a recorded stamp.
   void add_unplayed_frame(Stamp stamp) { find_take(stamp.take_number)->add_unplayed_frame(); }
-  void set_timing_unverified(bool is_unverified) { is_timing_unverified_ = is_unverified; }
+  void require_timing_verification() { needs_timing_verification_ = true; }
+  void mark_timing_verified(Stamp stamp);
 
   /// Declares the takes for which no frame can follow `min_capture_stamp`, and releases those that
   /// the mixers no longer write.
@@ -70,7 +71,7 @@ class TakeRecorder {
   std::string upload_token_;
   uint32_t join_sequence_ = 0;
   uint32_t newest_take_number_ = 0;
-  bool is_timing_unverified_ = false;
+  bool needs_timing_verification_ = false;
   /// Oldest first.
   std::vector<std::shared_ptr<spool::SpooledTake>> takes_;
   /// Null for a listener. It has no frames, so is_finished() does not wait for it.

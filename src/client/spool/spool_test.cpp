@@ -845,11 +845,11 @@ TEST_F(SpoolTest, AKillRightAfterAnUnplayedOrUnverifiedFrameStillDeclaresIt) {
     declaration.Clear();
     begin_take();
     capture_frames(107);
-    is_unplayed ? take->add_unplayed_frame() : take->mark_timing_unverified();
+    is_unplayed ? take->add_unplayed_frame() : take->require_timing_verification();
     launch_app();
     wait_for_uploads();
     EXPECT_EQ(declaration.unplayed_frame_count(), is_unplayed ? 1 : 0);
-    EXPECT_EQ(declaration.has_first_unverified_frame(), !is_unplayed);
+    EXPECT_EQ(declaration.needs_timing_verification(), !is_unplayed);
   }
 }
 

@@ -192,10 +192,15 @@ void SpooledTake::add_unplayed_frame() {
   if (declaration.unplayed_frame_count() == 1) force_checkpoint();
 }
 
-void SpooledTake::mark_timing_unverified() {
-  if (checkpoint_.declaration().has_first_unverified_frame()) return;
-  protocol::mark_timing_unverified(*checkpoint_.mutable_declaration());
+void SpooledTake::require_timing_verification() {
+  checkpoint_.mutable_declaration()->set_needs_timing_verification(true);
+  has_changed_ = true;
   force_checkpoint();
+}
+
+void SpooledTake::add_verified_frame(Stamp stamp) {
+  protocol::add_verified_frame(*checkpoint_.mutable_declaration(), stamp);
+  has_changed_ = true;
 }
 
 void SpooledTake::close_take() {

@@ -50,8 +50,9 @@ class SpooledTake {
   void add_frame(Stamp stamp, ByteSpan payload);
   /// Requires !is_closed(). See CaptureDeclaration::unplayed_frame_count.
   void add_unplayed_frame();
-  /// Call it after add_frame(), if that frame may be off the beat.
-  void mark_timing_unverified();
+  /// Both require !is_closed(). See CaptureDeclaration::needs_timing_verification.
+  void require_timing_verification();
+  void add_verified_frame(Stamp stamp);
   /// Makes the declaration final.
   void close_take();
   /// A mixer has saved the frame, or with a declaration's stamp, the declaration.

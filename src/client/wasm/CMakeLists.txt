@@ -1,12 +1,12 @@
 # The library also compiles natively, so that the linters see it.
-cuckoo_add_module(wasm DEPENDS cuckoo_api_client cuckoo_client)
+cuckoo_add_module(wasm DEPENDS cuckoo_api_client cuckoo_echo)
 
 if(EMSCRIPTEN)
   # Without Emscripten's JavaScript: browser/src/wasm_instance.js provides the imports.
   add_executable(cuckoo)
   target_sources(cuckoo PRIVATE $<TARGET_OBJECTS:cuckoo_wasm>)
   set_target_properties(cuckoo PROPERTIES SUFFIX .wasm LINKER_LANGUAGE CXX)
-  target_link_libraries(cuckoo PRIVATE cuckoo_api_client cuckoo_client)
+  target_link_libraries(cuckoo PRIVATE cuckoo_api_client cuckoo_echo)
   target_link_options(cuckoo PRIVATE
     --no-entry --oformat=bare -Wno-experimental -sFILESYSTEM=0 -sSTACK_SIZE=1MB -sIMPORTED_MEMORY
     -sINITIAL_MEMORY=16MB -sALLOW_MEMORY_GROWTH -sMAXIMUM_MEMORY=256MB

@@ -11,17 +11,15 @@ namespace {
 constexpr Duration kStatusInterval = 50ms;
 constexpr Duration kConnectedTimeout = 1s;
 constexpr Duration kLevelTimeout = 300ms;
+/// 2.6 s: the longest round trip, the windows of a measurement, and three for an underrun.
+constexpr int kMaxCalibrationWindowCount = 10;
 
 Json encode_message(const google::protobuf::Message& message) {
   return Json::parse(api::format_json(message));
 }
 
-template <typename Value>
-void post_result(uint32_t request_id, const Result<Value>& result, const auto& encode_value) {
-  post_to_host({{"type", "result"},
-                {"requestId", request_id},
-                {"error", result ? Json() : encode_status(result.error())},
-                {"value", result ? Json(encode_value(*result)) : Json()}});
+void post_result(uint32_t request_id, const Status& status) {
+  post_to_host({{"type", "result"}, {"requestId", request_id}, {"error", encode_status(status)}});
 }
 
 }  // namespace
@@ -42,13 +40,9 @@ void BrowserClient::receive_message(HostMessage message) {
   } else if (type == "command") {
     send_command(fields);
   } else if (type == "calibrate") {
-    const Status status = audio_->start_calibration();
-    if (status) calibration_request_id_ = fields.at("requestId");
-    if (!status) post_result(fields.at("requestId"), status, [](Unit) { return nullptr; });
+    start_calibration(fields.at("requestId"));
   } else if (type == "setDataSaver") {
     if (client_) client_->get_session().set_data_saver(fields.at("isEnabled"));
-  } else if (type == "setTimingVerified") {
-    if (client_) client_->get_session().set_timing_unverified(!fields.at("isVerified").get<bool>());
   } else if (type == "leave") {
     if (!client_) return;
     audio_->get_path().exchange_with(*client_, Time::max());
@@ -65,10 +59,9 @@ void BrowserClient::receive_datagram(ByteSpan datagram) {
 
 Time BrowserClient::poll() {
   loop_.run_due_timers();
-  if (const auto round_trip = audio_ ? audio_->take_calibration_result() : std::nullopt)
-    post_result(calibration_request_id_, *round_trip, to_milliseconds);
   const std::optional<Time> next_frame_time =
       client_ ? audio_->get_path().exchange_with(*client_, loop_.now()) : std::nullopt;
+  if (audio_) analyze_echo();
   return std::min(loop_.get_next_timer_time(), next_frame_time.value_or(Time::max()));
 }
 
@@ -89,13 +82,13 @@ void BrowserClient::join_room(const std::string& ticket) {
       client::ClientEnvironment{loop_, random_, sockets_, *control_channel_, *spool_, *this},
       client::ClientOptions{.session = {.requests_levels = true}},
       audio_->get_path().get_mix_frame_sink());
-  client_->get_session().set_timing_unverified(true);
+  client_->get_session().require_timing_verification();
 }
 
 void BrowserClient::send_command(const Json& fields) {
   const auto post_outcome =
       [request_id = fields.at("requestId").get<uint32_t>()](const Result<pb::RoomEvent>& event) {
-        post_result(request_id, event, std::mem_fn(&pb::RoomEvent::sequence));
+        post_result(request_id, event ? Status() : event.error());
       };
   if (!client_) return post_outcome(Error{ErrorCode::kConflict, "the client is not in a room"});
   pb::Command command;
@@ -111,6 +104,64 @@ void BrowserClient::close_client() {
   post_status();
   client_.reset();
   sockets_.close_sockets();
+}
+
+void BrowserClient::analyze_echo() {
+  for (auto& windows = audio_->get_echo_windows(); windows.get_front() != nullptr; windows.pop()) {
+    echo_monitor_.analyze_window(*windows.get_front());
+    if (calibration_) advance_calibration();
+  }
+}
+
+void BrowserClient::start_calibration(uint32_t request_id) {
+  if (calibration_) {
+    return post_result(request_id, Error{ErrorCode::kConflict, "a calibration is already running"});
+  }
+  calibration_ = {request_id};
+  audio_->set_probe_enabled(true);
+}
+
+void BrowserClient::advance_calibration() {
+  Status status;
+  if (client_ && client_->get_session().get_room_state().playback() == pb::PLAYBACK_PLAYING) {
+    status = Error{ErrorCode::kConflict, "a calibration cannot run while a song plays"};
+  } else if (!echo_monitor_.get_round_trip()) {
+    if (++calibration_->window_count < kMaxCalibrationWindowCount) return;
+    status = Error{ErrorCode::kNotFound,
+                   "the microphone does not hear the output at a constant latency of at most "
+                   "1000 ms: raise the volume, or hold a headphone to the microphone"};
+  }
+  audio_->set_probe_enabled(false);
+  post_status();
+  post_result(std::exchange(calibration_, {})->request_id, status);
+}
+
+float BrowserClient::get_voice_gain() {
+  if (!client_ || !client_->get_timing().is_singer) return 1;
+  const session::Session& session = client_->get_session();
+  float room_gain = 0;
+  for (const pb::Member& member : session.get_room_state().members()) {
+    if (member.id() != session.get_member().id() && member.role() != pb::ROLE_LISTENER &&
+        !member.is_muted())
+      room_gain += std::pow(10.0F, member.gain_db() / 20);
+  }
+  return echo_monitor_.get_voice_gain(room_gain);
+}
+
+Json BrowserClient::encode_echo_status() {
+  const std::optional<Duration> round_trip = echo_monitor_.get_round_trip();
+  const std::optional<float> leak_gain = echo_monitor_.get_leak_gain();
+  const std::optional<Stamp> stamp = echo_monitor_.get_first_unverified_stamp();
+  const bool is_in_take =
+      stamp && client_ &&
+      stamp->take_number == client_->get_session().get_room_state().take_number();
+  return {{"isVerified", echo_monitor_.is_timing_verified()},
+          {"roundTripMs",
+           round_trip ? Json(to_milliseconds(*round_trip - audio_->get_filter_latency())) : Json()},
+          {"unverifiedFromMs",
+           is_in_take ? Json(to_milliseconds(kFrameDuration * stamp->frame_index)) : Json()},
+          {"leakGainDb", leak_gain ? Json(20 * std::log10(*leak_gain)) : Json()},
+          {"voiceGainDb", 20 * std::log10(get_voice_gain())}};
 }
 
 void BrowserClient::post_status() {
@@ -134,6 +185,7 @@ void BrowserClient::post_status() {
   post_to_host({{"type", "status"},
                 {"seatLevelsDb", seat_levels_db_},
                 {"link", link},
+                {"echo", encode_echo_status()},
                 {"spool",
                  {{"savedFrameCount", spool.totals.saved_count},
                   {"unsavedFrameCount", spool.unsaved_count},
@@ -146,6 +198,7 @@ void BrowserClient::post_status() {
 }
 
 void BrowserClient::post_status_periodically() {
+  audio_->set_voice_gain(get_voice_gain());
   post_status();
   loop_.schedule_after(kStatusInterval, [this] { post_status_periodically(); });
 }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "client/echo/echo_monitor.h"
 #include "client/wasm/host_http_client.h"
 #include "client/wasm/host_sockets.h"
 #include "client/wasm/host_spool_storage.h"
@@ -19,11 +20,22 @@ class BrowserClient final : private client::ClientObserver {
   WorkletAudio& get_audio() { return *audio_; }
 
  private:
+  struct Calibration {
+    uint32_t request_id = 0;
+    int window_count = 0;
+  };
+
   void start_spool(const Json& fields);
   void join_room(const std::string& ticket);
   void send_command(const Json& fields);
   /// Stops capturing at once, and writes where each take's capture ended.
   void close_client();
+  void analyze_echo();
+  void start_calibration(uint32_t request_id);
+  /// Answers the running calibration, if its outcome is known.
+  void advance_calibration();
+  [[nodiscard]] float get_voice_gain();
+  [[nodiscard]] Json encode_echo_status();
   void post_status();
   void post_status_periodically();
 
@@ -32,6 +44,9 @@ class BrowserClient final : private client::ClientObserver {
   void on_late_event(const pb::RoomEvent& event, Duration lateness) override;
   void on_clock_sample(const session::ClockSample& sample) override { clock_sample_ = sample; }
   void on_seat_levels(const std::array<uint8_t, kMaxSeats>& levels) override;
+  void on_frame_captured(const client::CaptureReport& frame) override {
+    echo_monitor_.record_frame(frame);
+  }
   void on_device_error(const Error& error) override;
   void on_spool_error(const Error& error) override;
   void on_ended(const Status& status) override;
@@ -52,8 +67,10 @@ class BrowserClient final : private client::ClientObserver {
   std::optional<session::ClockSample> clock_sample_;
   std::vector<int> seat_levels_db_;
   Time seat_levels_time_;
-  /// The "requestId" of the running calibration.
-  uint32_t calibration_request_id_ = 0;
+  echo::EchoMonitor echo_monitor_{[this](Stamp stamp) {
+    if (client_) client_->get_session().mark_timing_verified(stamp);
+  }};
+  std::optional<Calibration> calibration_;
 };
 
 }  // namespace cuckoo::wasm

@@ -1,14 +1,15 @@
 #pragma once
 
+#include "base/random.h"
 #include "client/audio_path.h"
 #include "client/callback_clock.h"
-#include "client/loopback_calibration.h"
+#include "client/echo/echo_recorder.h"
 #include "client/rate_converter.h"
 
 namespace cuckoo::wasm {
 
-/// What runs in the AudioWorklet: the AudioPath, and a calibration in its place when one is asked
-/// for. The worklet and the session's Worker share the module's memory.
+/// What runs in the AudioWorklet: the AudioPath, the recording of its echo, and the noise of a
+/// calibration. The worklet and the session's Worker share the module's memory.
 class WorkletAudio {
  public:
   /// The worklet writes `input`, and reads `output`, which is interleaved stereo.
@@ -26,10 +27,14 @@ class WorkletAudio {
   Buffers& get_buffers() { return buffers_; }
   client::AudioPath& get_path() { return path_; }
 
-  /// Network thread: fails if a calibration is running.
-  Status start_calibration();
-  /// Network thread: returns the round trip once, when the calibration has ended.
-  std::optional<Result<Duration>> take_calibration_result();
+  /// The consumer is the network thread.
+  SpscQueue<echo::Window>& get_echo_windows() { return echo_recorder_.get_windows(); }
+  /// What the AudioPath's round trip has beyond the device's.
+  [[nodiscard]] Duration get_filter_latency() const;
+  /// Any thread: adds noise to the output while no song plays. The room does not hear its echo.
+  void set_probe_enabled(bool is_enabled) { is_probe_enabled_ = is_enabled; }
+  /// Any thread. See AudioPath::set_voice_gain().
+  void set_voice_gain(float gain) { voice_gain_ = gain; }
 
  private:
   class HostBacking final : public client::BackingTrack {
@@ -43,20 +48,26 @@ class WorkletAudio {
     BackingTrack* side_channel_;
   };
 
-  bool process_path(Time now, client::DeviceLatency latency, std::span<const float> input,
-                    std::span<float> output);
+  /// At kSampleRate.
+  bool process_block(Time now, client::DeviceLatency latency, std::span<const float> input,
+                     std::span<float> output);
+  void add_probe(std::span<float> output);
 
   const int sample_rate_hz_;
   Buffers buffers_;
-  const std::array<float, client::kMaxBlockSamples> silence_{};
+  const std::array<float, client::kMaxConvertedBlockSamples> silence_{};
   HostBacking side_channel_{nullptr};
   HostBacking mid_channel_{&side_channel_};
   client::AudioPath path_;
   client::RateConverter rate_converter_;
   client::CallbackClock callback_clock_;
-  /// The audio thread owns `calibration_` while this is set, and clears it.
-  std::atomic<bool> is_calibrating_ = false;
-  std::optional<client::LoopbackCalibration> calibration_;
+  echo::EchoRecorder echo_recorder_;
+  std::atomic<bool> is_probe_enabled_ = false;
+  std::atomic<float> voice_gain_ = 1;
+  SeededRandom probe_random_{1};
+  float probe_sample_ = 0;
+  /// Since the last sample of the probe.
+  Duration probe_age_ = 1h;
 };
 
 }  // namespace cuckoo::wasm

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "coordinator/export/export.h"
+#include "protocol/capture.h"
 #include "protocol/room_state.h"
 #include "protocol/take_timeline.h"
 
@@ -19,20 +20,24 @@ void copy_frame_ranges(const google::protobuf::RepeatedPtrField<pb::FrameRange>&
   }
 }
 
-void copy_unverified_timing(const pb::TakeDescription& description, api::Stem& stem) {
-  std::optional<Stamp> first;
+/// A frame is on the beat only if a declaration says so. An undeclared run can be a browser's.
+void copy_unverified_timing(const pb::TakeDescription& description, const pb::Stem& stem,
+                            api::Stem& view) {
+  protocol::FrameRanges unverified = stem.ranges();
+  bool needs_verification = stem.has_undeclared_from();
   for (const pb::Participant& participant : description.participants()) {
     if (participant.member_id() != stem.member_id()) continue;
     for (const pb::CaptureDeclaration& declaration : participant.declarations()) {
-      if (!declaration.has_first_unverified_frame()) continue;
-      const pb::FrameRange& frame = declaration.first_unverified_frame();
-      const Stamp stamp{frame.segment(), frame.first_frame_index()};
-      first = std::min(first.value_or(stamp), stamp);
+      needs_verification |= declaration.needs_timing_verification();
+      unverified = protocol::subtract_ranges(unverified, declaration.needs_timing_verification()
+                                                             ? declaration.verified_ranges()
+                                                             : declaration.ranges());
     }
   }
-  if (!first) return;
-  stem.mutable_unverified_timing_from()->set_segment(first->segment);
-  stem.mutable_unverified_timing_from()->set_frame_index(first->frame_index);
+  if (!needs_verification || unverified.empty()) return;
+  copy_frame_ranges(unverified, *view.mutable_unverified_timing_ranges());
+  view.mutable_unverified_timing_from()->set_segment(unverified[0].segment());
+  view.mutable_unverified_timing_from()->set_frame_index(unverified[0].first_frame_index());
 }
 
 }  // namespace
@@ -120,7 +125,7 @@ api::Take make_finished_take_view(const pb::Manifest& manifest) {
     copy_frame_ranges(stem.ranges(), *view.mutable_ranges());
     copy_frame_ranges(stem.holes(), *view.mutable_holes());
     copy_frame_ranges(stem.missing_ranges(), *view.mutable_missing_ranges());
-    copy_unverified_timing(manifest.description(), view);
+    copy_unverified_timing(manifest.description(), stem, view);
     if (!stem.has_undeclared_from()) continue;
     view.mutable_undeclared_from()->set_segment(stem.undeclared_from().segment());
     view.mutable_undeclared_from()->set_frame_index(stem.undeclared_from().frame_index());

@@ -22,6 +22,10 @@ void write_counter(DiskTransaction& transaction, const std::string& key, uint32_
   transaction.write_record(key, bytes);
 }
 
+int count_declared_ranges(const pb::CaptureDeclaration& declaration) {
+  return declaration.ranges_size() + declaration.verified_ranges_size();
+}
+
 }  // namespace
 
 bool try_charge_upload(DiskTransaction& transaction, MemberId member_id, const pb::Chunk& chunk) {
@@ -48,7 +52,7 @@ void limit_declared_ranges(pb::TakeDescription& description) {
   for (const pb::Participant& participant : description.participants()) {
     int& range_count = range_counts.emplace_back();
     for (const pb::CaptureDeclaration& declaration : participant.declarations())
-      range_count += declaration.ranges_size();
+      range_count += count_declared_ranges(declaration);
   }
   while (!range_counts.empty()) {
     const auto largest_count = std::ranges::max_element(range_counts);
@@ -59,8 +63,8 @@ void limit_declared_ranges(pb::TakeDescription& description) {
         *description.mutable_participants(static_cast<int>(largest_count - range_counts.begin()))
              ->mutable_declarations();
     pb::CaptureDeclaration& declaration =
-        *std::ranges::max_element(declarations, {}, &pb::CaptureDeclaration::ranges_size);
-    *largest_count -= declaration.ranges_size();
+        *std::ranges::max_element(declarations, {}, count_declared_ranges);
+    *largest_count -= count_declared_ranges(declaration);
     pb::CaptureDeclaration undeclared;
     undeclared.set_instance_id(declaration.instance_id());
     declaration = undeclared;

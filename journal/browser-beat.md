@@ -1,0 +1,32 @@
+# Keeping a browser's voice on the beat
+
+## Problem
+
+A browser's round trip differs at each page load and changes at an underrun. Three detectors of underruns still left 1 of 20 page loads verified and 11 ms off ([measured](browser-build.md)).
+Nothing realigned a voice, and nothing kept two speakers from howling.
+
+## What "verified" means
+
+| Option | |
+|---|---|
+| Wait for the browser's next report before declaring | A browser that reports nothing still gives a wrong answer (not built) |
+| Reopen the streams after an underrun | Needs the report too, and the new latency is again unknown (not built) |
+| Trust everything between two equal measurements | Two opposite shifts within a silence would pass (not built) |
+| A constant, faint probe | Audible, or buried under the voice (not built) |
+| Measure from the output itself in every window, and list the frames between matching windows | Chosen. With headphones nothing is verified, which is the truth |
+
+A single "unverified from" position would be 0 for every song that begins with silence, so the declaration lists ranges.
+
+The measurement is GCC-PHAT at 12 kHz, over windows of 256 ms and lags of up to 1 s, in the session's Worker. Three consecutive windows must agree within 0.5 ms.
+`calibrate()` uses the same code on noise, in place of three chirps in 3.3 s.
+
+**A wrong guess:** that a peak of 6 times the RMS, three times in a row, cannot be chance. With an oscillator as the microphone it was found at 1,002 ms in every window:
+both signals share one complex FFT, and whitening raised their common rounding error. Whitening now stops 43 dB below the mean.
+
+## Howling
+
+Each client estimates its leak at the frequency where it is largest, and turns the other voices down until leak x voices' gain x the sum of the others' gains is 0.5.
+That bounds every row of the room's gain matrix, and leaves the microphone's signal alone. Gating the microphone would damage stems, and would keep people from singing together (not built).
+
+**A wrong guess:** that the lag is always found before a howl is established. With 8 simulated members at a leak of 0 dB, the room saturated in 0.5 s, and some members never found a lag in the periodic signal.
+An input above -10 dBFS that is coherent with the output now counts as a leak without a lag, and that room falls below -55 dBFS (simulated).

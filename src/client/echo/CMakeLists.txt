@@ -1,0 +1,1 @@
+cuckoo_add_module(echo DEPENDS cuckoo_client)
