@@ -120,32 +120,6 @@ void append_position(FrameRanges& ranges, uint32_t segment, uint32_t frame_index
   ranges.rbegin()->set_frame_count(ranges.rbegin()->frame_count() + 1);
 }
 
-FrameRanges subtract_ranges(const FrameRanges& ranges, const FrameRanges& excluded) {
-  FrameRanges remaining;
-  auto next = excluded.begin();
-  for (const pb::FrameRange& range : ranges) {
-    uint32_t first_index = range.first_frame_index();
-    const uint32_t end_index = first_index + range.frame_count();
-    const auto keep_until = [&](uint32_t index) {
-      if (index <= first_index) return;
-      pb::FrameRange& part = *remaining.Add();
-      part.set_segment(range.segment());
-      part.set_first_frame_index(first_index);
-      part.set_frame_count(index - first_index);
-    };
-    for (; next != excluded.end() &&
-           Stamp{next->segment(), next->first_frame_index()} < Stamp{range.segment(), end_index};
-         ++next) {
-      if (next->segment() != range.segment()) continue;
-      keep_until(next->first_frame_index());
-      first_index = std::max(first_index, next->first_frame_index() + next->frame_count());
-      if (first_index > end_index) break;
-    }
-    keep_until(end_index);
-  }
-  return remaining;
-}
-
 StampInterval get_unlisted_interval(const pb::CaptureDeclaration& declaration) {
   const auto get_end = [](const pb::FrameRange& range) {
     return Stamp{range.segment(), range.first_frame_index() + range.frame_count()};

@@ -39,9 +39,6 @@ uint64_t hash_frame(uint32_t segment, uint32_t frame_index, ByteSpan payload);
 /// The position must follow every position of `ranges`.
 void append_position(FrameRanges& ranges, uint32_t segment, uint32_t frame_index);
 
-/// Returns the positions of `ranges` that `excluded` lacks. Both are in stamp order.
-FrameRanges subtract_ranges(const FrameRanges& ranges, const FrameRanges& excluded);
-
 /// The stamps, without a take number, from `begin` to before `end`.
 struct StampInterval {
   [[nodiscard]] bool contains_stamp(Stamp stamp) const {

@@ -17,26 +17,6 @@ pb::CaptureDeclaration declare_stamps(const std::set<Stamp>& stamps) {
   return declaration;
 }
 
-TEST(CaptureTest, SubtractingRangesEqualsSubtractingTheirPositions) {
-  SeededRandom random(1);
-  for (int round = 0; round < 200; ++round) {
-    std::array<std::set<Stamp>, 2> stamps;
-    for (std::set<Stamp>& set : stamps) {
-      for (size_t count = random.draw_index(120); count > 0; --count) {
-        set.insert({static_cast<uint32_t>(1 + random.draw_index(3)),
-                    static_cast<uint32_t>(random.draw_index(20))});
-      }
-    }
-    pb::CaptureDeclaration actual;
-    *actual.mutable_ranges() =
-        subtract_ranges(declare_stamps(stamps[0]).ranges(), declare_stamps(stamps[1]).ranges());
-    std::erase_if(stamps[0], [&](Stamp stamp) { return stamps[1].contains(stamp); });
-    pb::CaptureDeclaration expected = declare_stamps(stamps[0]);
-    expected.clear_frame_hash_sum();
-    ASSERT_EQ(actual.DebugString(), expected.DebugString());
-  }
-}
-
 TEST(CaptureTest, FramesPastTheLimitOfVerifiedRangesStayUnverified) {
   pb::CaptureDeclaration declaration;
   declaration.set_instance_id(1);

@@ -78,7 +78,9 @@ test("a crashed tab's frames are uploaded at the next visit, and the take says t
     ({ stems }) => stems[0].frame_count >= capturedCount,
   );
   assert.equal(take.is_complete, false);
-  assert.ok(take.stemsByName.alto.undeclared_from);
+  const { alto } = take.stemsByName;
+  assert.ok(alto.undeclared_from);
+  assert.deepEqual(alto.unverified_timing_ranges, alto.ranges);
 });
 
 test("an orderly leave empties the spool", async (t) => {

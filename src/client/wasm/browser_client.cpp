@@ -10,7 +10,6 @@ namespace {
 
 constexpr Duration kStatusInterval = 50ms;
 constexpr Duration kConnectedTimeout = 1s;
-constexpr Duration kLevelTimeout = 300ms;
 /// 2.6 s: the longest round trip, the windows of a measurement, and three for an underrun.
 constexpr int kMaxCalibrationWindowCount = 10;
 
@@ -181,9 +180,11 @@ void BrowserClient::post_status() {
     link["roundTripMs"] =
         to_milliseconds(sample->reply_received - sample->request_sent - sample->hold_time);
   }
-  if (loop_.now() - seat_levels_time_ > kLevelTimeout) seat_levels_db_.clear();
+  std::vector<int> seat_levels_db;
+  if (const auto levels = client_ ? client_->get_seat_levels() : std::nullopt)
+    std::ranges::transform(*levels, std::back_inserter(seat_levels_db), std::negate());
   post_to_host({{"type", "status"},
-                {"seatLevelsDb", seat_levels_db_},
+                {"seatLevelsDb", seat_levels_db},
                 {"link", link},
                 {"echo", encode_echo_status()},
                 {"spool",
@@ -216,12 +217,6 @@ void BrowserClient::on_late_event(const pb::RoomEvent& event, Duration lateness)
   post_to_host({{"type", "lateCommand"},
                 {"sequence", event.sequence()},
                 {"latenessMs", to_milliseconds(lateness)}});
-}
-
-void BrowserClient::on_seat_levels(const std::array<uint8_t, kMaxSeats>& levels) {
-  seat_levels_db_.resize(levels.size());
-  std::ranges::transform(levels, seat_levels_db_.begin(), std::negate());
-  seat_levels_time_ = loop_.now();
 }
 
 void BrowserClient::on_device_error(const Error& error) {

@@ -43,7 +43,6 @@ class BrowserClient final : private client::ClientObserver {
   void on_room_event(const pb::RoomEvent& event, const pb::RoomState& state) override;
   void on_late_event(const pb::RoomEvent& event, Duration lateness) override;
   void on_clock_sample(const session::ClockSample& sample) override { clock_sample_ = sample; }
-  void on_seat_levels(const std::array<uint8_t, kMaxSeats>& levels) override;
   void on_frame_captured(const client::CaptureReport& frame) override {
     echo_monitor_.record_frame(frame);
   }
@@ -65,8 +64,6 @@ class BrowserClient final : private client::ClientObserver {
   std::optional<WorkletAudio> audio_;
   std::optional<client::Client> client_;
   std::optional<session::ClockSample> clock_sample_;
-  std::vector<int> seat_levels_db_;
-  Time seat_levels_time_;
   echo::EchoMonitor echo_monitor_{[this](Stamp stamp) {
     if (client_) client_->get_session().mark_timing_verified(stamp);
   }};

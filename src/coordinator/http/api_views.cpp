@@ -3,9 +3,9 @@
 #include <fmt/format.h>
 
 #include "coordinator/export/export.h"
-#include "protocol/capture.h"
 #include "protocol/room_state.h"
 #include "protocol/take_timeline.h"
+#include "store/client/stem_ranges.h"
 
 namespace cuckoo::coordinator {
 namespace {
@@ -23,18 +23,19 @@ void copy_frame_ranges(const google::protobuf::RepeatedPtrField<pb::FrameRange>&
 /// A frame is on the beat only if a declaration says so. An undeclared run can be a browser's.
 void copy_unverified_timing(const pb::TakeDescription& description, const pb::Stem& stem,
                             api::Stem& view) {
-  protocol::FrameRanges unverified = stem.ranges();
+  store::PositionSet positions = store::to_position_set(stem.ranges());
   bool needs_verification = stem.has_undeclared_from();
   for (const pb::Participant& participant : description.participants()) {
     if (participant.member_id() != stem.member_id()) continue;
     for (const pb::CaptureDeclaration& declaration : participant.declarations()) {
       needs_verification |= declaration.needs_timing_verification();
-      unverified = protocol::subtract_ranges(unverified, declaration.needs_timing_verification()
-                                                             ? declaration.verified_ranges()
-                                                             : declaration.ranges());
+      positions -= store::to_position_set(declaration.needs_timing_verification()
+                                              ? declaration.verified_ranges()
+                                              : declaration.ranges());
     }
   }
-  if (!needs_verification || unverified.empty()) return;
+  if (!needs_verification || positions.empty()) return;
+  const protocol::FrameRanges unverified = store::to_frame_ranges(positions);
   copy_frame_ranges(unverified, *view.mutable_unverified_timing_ranges());
   view.mutable_unverified_timing_from()->set_segment(unverified[0].segment());
   view.mutable_unverified_timing_from()->set_frame_index(unverified[0].first_frame_index());
