@@ -944,6 +944,7 @@ components:
         is_from_member: {type: boolean, description: A member sent the command.}
         unsettled_participant_mask: {$ref: "#/components/schemas/Id"}
         is_fenced: {type: boolean, description: Two stores synced a fence for each capture that the event ends.}
+        is_capture_position_unknown: {type: boolean, description: "The room lost its clock, so the event does not apply to what the user may still be singing in the song of that time."}
         lifted_fence:
           type: object
           description: The fence that a lift_fence lifts.
@@ -1142,7 +1143,7 @@ components:
         declarations: {type: array, items: {$ref: "#/components/schemas/CaptureDeclaration"}}
         windows: {type: array, items: {$ref: "#/components/schemas/CaptureWindow"}}
         fence_number: {type: integer, description: Of the last capture fence that an event has used or lifted.}
-        has_unfenced_leave: {type: boolean, description: A run has left by itself since that fence.}
+        settled_tick: {type: integer, description: Only while the take is being sealed. The seal ends the last window by this tick.}
     CaptureDeclaration:
       type: object
       description: What one run of a member's app captured.

@@ -59,7 +59,7 @@ The difference there is within the noise. In the phase with one slow disk, the s
 
 ## Tests
 
-`models/save_fence.pml` has 3 passing cases and 12 planted faults. `SaveFenceTest` and `RandomFenceTest` run mixers with the real writer and stores, and look at every disk; `CaptureFenceTest` has the stores alone.
+`models/save_fence.pml` has 4 passing cases and 15 planted faults. `SaveFenceTest` and `RandomFenceTest` run mixers with the real writer and stores, and look at every disk; `CaptureFenceTest` has the stores alone.
 Each of these changes to the code made at least one of them fail: no hold, no filter, dropping all held frames, a read from one store, counting a store before its comparison, no process numbers, no lift,
 a fence during a known outage of etcd, none for a sealed take, and none after a run's own leave.
 
@@ -71,4 +71,4 @@ node had recorded the loss, so 876 muted frames were stored (simulated). A lift 
 
 ## Not covered
 
-A fence ends a capture, and a stop does not. A cut-off mixer that missed a stop saves frames past it, which the take keeps but does not render, as it would from an upload.
+A fence ends a capture, and a stop does not. Until the singer's last declaration is sealed ([SEC-23](bug-SEC-23-modified-app-adds-after-leave.md)), a cut-off mixer that missed a stop saves frames past it, which the take keeps but does not render, as it would from an upload.

@@ -1,17 +1,21 @@
 // One singer's capture fence, as in src/mixer/failover/fence_keeper.cpp and
 // src/store/client/fence_gate.cpp. scripts/check-models runs the cases below.
 //
-// A primary mutes and unmutes the singer, and each step of a mute can fail. A second mixer has a
-// copy of the record of any age. The singer ignores mutes and sends to that mixer, which checks the
-// fence at any two stores and then writes to any store. There are no clocks. No step removes a
-// frame from a store, so an acknowledged frame is never dropped.
+// A primary mutes and unmutes the singer, and each step of a mute can fail. A removal, a replacement
+// and a run's own leave have the steps of a mute. With SEALS, the run's last declaration ends the
+// capture: the take's seal then writes the final fence, as does a mute before the take is finished.
+// A second mixer has a copy of the record of any age. The singer ignores mutes and sends to that
+// mixer, which checks the fence at any two stores and then writes to any store. There are no clocks.
+// No step removes a frame from a store, so an acknowledged frame is never dropped.
 //
-//   stores_no_muted_frame   No store, not even the third, gets a frame that arrived during a mute.
+//   stores_no_muted_frame   No store, not even the third, gets a frame that arrived during a mute,
+//                           or after the take was finished.
 //   holds_no_frame_forever  Once nothing else can happen, the mixer has decided on its frame.
 //
 // pass: -E
 // pass: -E -DROLLS_BACK
 // pass: -E -DMOVES
+// pass: -E -DSEALS
 //
 // Planted faults:
 // fail "stores_no_muted_frame": -E -DFENCE_QUORUM=1
@@ -25,6 +29,9 @@
 // fail "stores_no_muted_frame": -E -DROLLS_BACK -DCOUNTS_REPLACED_PROCESS
 // fail "stores_no_muted_frame": -E -DMOVES -DMOVE_COPIES_NO_FENCE
 // fail "stores_no_muted_frame": -E -DMOVES -DIGNORES_EPOCH
+// fail "stores_no_muted_frame": -E -DLEAVES_WITHOUT_FENCE
+// fail "stores_no_muted_frame": -E -DSEALS -DFINISHES_WITHOUT_FENCE
+// fail "stores_no_muted_frame": -E -DSEALS -DMUTE_RELIES_ON_SEAL
 // fail "holds_no_frame_forever": -E -DNEVER_LIFTS
 
 #ifndef FENCE_QUORUM
@@ -34,6 +41,7 @@
 #define CHECK_QUORUM 2
 #endif
 #define MAX_NUMBER 2
+#define FINAL_NUMBER 3
 #define MAX(left, right) ((left) > (right) -> (left) : (right))
 #define HAS(set, index) (((set) >> (index) & 1) == 1)
 #define COUNT(set) (((set) & 1) + ((set) >> 1 & 1) + ((set) >> 2 & 1) + ((set) >> 3 & 1))
@@ -64,8 +72,10 @@ byte informed_stores;
 // The room's record in etcd, and the mixer's copy.
 byte record_number;
 bool is_muted;
+bool is_sealing;
 byte known_number;
 bool knows_mute;
+bool knows_seal;
 
 // The frame arrived during a mute that has this fence number, or 0.
 byte frame_mute_number;
@@ -75,8 +85,8 @@ active proctype Primary() {
   bit epoch;
   do
   :: atomic {
-       !is_muted && record_number < MAX_NUMBER ->
-       number = record_number + 1;
+       !is_muted && (is_sealing || record_number < MAX_NUMBER) ->
+       number = (is_sealing -> FINAL_NUMBER : record_number + 1);
 #ifdef MOVES
        select(epoch : 0 .. 1);
 #endif
@@ -103,16 +113,32 @@ active proctype Primary() {
        :: COUNT(VALID(acknowledgements)) >= FENCE_QUORUM ->
           record_number++;
 #else
-       :: COUNT(VALID(acknowledgements)) >= FENCE_QUORUM && number == record_number + 1 ->
+       :: COUNT(VALID(acknowledgements)) >= FENCE_QUORUM && number == record_number + 1 &&
+          !is_sealing ->
           record_number = number;
 #endif
+          is_muted = true
+       // A mute, or the finish_take event.
+       :: COUNT(VALID(acknowledgements)) >= FENCE_QUORUM && number == FINAL_NUMBER ->
+          record_number = number;
           is_muted = true
        // The stores or etcd did not answer, or the primary died.
        :: skip
        fi;
        acknowledgements = 0; number = 0; epoch = 0
      }
-  :: is_muted -> is_muted = false
+  :: is_muted && !is_sealing -> is_muted = false
+#ifdef LEAVES_WITHOUT_FENCE
+  :: atomic { !is_muted && record_number < MAX_NUMBER -> record_number++; is_muted = true }
+#endif
+#ifdef SEALS
+  :: is_sealing = true
+#endif
+#if defined(FINISHES_WITHOUT_FENCE)
+  :: atomic { is_sealing -> record_number = FINAL_NUMBER; is_muted = true }
+#elif defined(MUTE_RELIES_ON_SEAL)
+  :: atomic { HIGHEST_FENCE == FINAL_NUMBER -> record_number = FINAL_NUMBER; is_muted = true }
+#endif
   :: break
   od
 }
@@ -125,7 +151,7 @@ active proctype Mixer() {
 #endif
 #ifndef CHECKS_BEFORE_ARRIVAL
   atomic {
-    !knows_mute -> claim = known_number;
+    !knows_mute && !knows_seal -> claim = known_number;
     frame_mute_number = (is_muted -> record_number : 0)
   }
 #endif
@@ -148,7 +174,7 @@ active proctype Mixer() {
   od;
 #ifdef CHECKS_BEFORE_ARRIVAL
   atomic {
-    !knows_mute -> claim = known_number;
+    !knows_mute && !knows_seal -> claim = known_number;
     frame_mute_number = (is_muted -> record_number : 0)
   }
 #endif
@@ -156,11 +182,11 @@ active proctype Mixer() {
   if
   :: seen_number > claim ->
      do
-     :: known_number >= seen_number -> break
+     :: known_number >= seen_number || knows_seal -> break
 #ifndef NEVER_LIFTS
      // As the primary, which it is only with the newest record.
      :: atomic {
-          known_number == record_number && record_number < seen_number ->
+          known_number == record_number && record_number < seen_number && !is_sealing ->
           record_number = seen_number
         }
 #endif
@@ -170,7 +196,7 @@ active proctype Mixer() {
      od;
 #ifndef RELEASES_WITHOUT_FILTER
      // The copy's capture windows have every mute up to its number.
-     is_sent = frame_mute_number == 0 || frame_mute_number > known_number
+     is_sent = !knows_seal && (frame_mute_number == 0 || frame_mute_number > known_number)
 #endif
   :: else
   fi;
@@ -181,12 +207,12 @@ active proctype Mixer() {
 active proctype RecordSync() {
   do
   :: atomic {
-       known_number != record_number || knows_mute != is_muted ->
-       known_number = record_number; knows_mute = is_muted
+       known_number != record_number || knows_mute != is_muted || knows_seal != is_sealing ->
+       known_number = record_number; knows_mute = is_muted; knows_seal = is_sealing
      }
 #ifndef NEVER_LIFTS
   // Any primary lifts a fence that it has read, even while another one is about to commit it.
-  :: atomic { record_number < HIGHEST_FENCE -> record_number = HIGHEST_FENCE }
+  :: atomic { !is_sealing && record_number < HIGHEST_FENCE -> record_number = HIGHEST_FENCE }
 #endif
   od
 }

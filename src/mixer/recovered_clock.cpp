@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <optional>
 
+#include "mixer/commands/former_clock.h"
+#include "mixer/commands/room_record.h"
 #include "protocol/room_state.h"
 
 namespace cuckoo::mixer {
@@ -67,6 +69,11 @@ Result<RecoveredClock> recover_room_clock(pb::RoomRecord& record,
         std::max(wall_times.second, RoomTime(Duration(request.room_time_ns())));
     clock.room_time = std::clamp(highest_time, min_time, max_time) +
                       protocol::kMaxFrameIndex * kFrameDuration + 1s;
+    const pb::RoomState& state = record.state();
+    const Tick passed_tick = is_playing && !clock.interrupts_song
+                                 ? get_tick_of_frame(state, state.song().frame_count())
+                                 : get_tick_at(min_time);
+    record_clock_skip(record, passed_tick, get_tick_at(clock.room_time));
   }
   const Duration age = clock.room_time.time_since_epoch();
   record.set_clock_origin_unix_ms(to_unix_ms(now - age));

@@ -20,7 +20,7 @@ struct RecoveredClock {
 /// Continues the member's clock in `request`, if a wall clock confirms it. Without one, the clock
 /// skips the longest song, so that no later event is dated before a frame that has been captured.
 /// Fails with kInvalidArgument if that would skip a playing song without a `clock_fallback`.
-/// Otherwise sets the clock origins of `record`.
+/// Otherwise sets the clock origins of `record` and, for a skip, its former_clock_runs.
 Result<RecoveredClock> recover_room_clock(pb::RoomRecord& record,
                                           const pb::RecoverRoomRequest& request, WallTime now);
 

@@ -2,7 +2,6 @@
 
 #include "base/log.h"
 #include "mixer/commands/command_rules.h"
-#include "mixer/commands/former_instances.h"
 #include "mixer/commands/record_erasure.h"
 #include "mixer/link_report.h"
 #include "protocol/record_users.h"
@@ -10,17 +9,6 @@
 #include "protocol/ticket.h"
 
 namespace cuckoo::mixer {
-namespace {
-
-/// A run's own leave is its statement that it has stopped capturing.
-bool is_own_leave(const pb::RoomRecord& record, const pb::RoomCommandRequest& request) {
-  const pb::Command& command = request.command();
-  return command.kind() == pb::COMMAND_LEAVE && command.user_id() == request.issuer().user_id() &&
-         request.instance_id() != 0 &&
-         request.instance_id() == get_current_instance_id(record, command.user_id());
-}
-
-}  // namespace
 
 RoomController::RoomController(MixerContext& context, ThreadHandle& thread,
                                const pb::RoomRecord& record, RoomTime room_time)
@@ -71,6 +59,7 @@ Future<Result<pb::RoomEvent>> RoomController::apply_command(pb::RoomCommandReque
                                    WallTime(request.coordinator_unix_ms() * 1ms)));
     if (!status) return make_ready_future<Result<pb::RoomEvent>>(status.error());
   }
+  former_clock_guard_.record_request(log_->get_record(), request.issuer().user_id());
   if (awaits_members() && request.command().kind() != pb::COMMAND_LEAVE) {
     return make_ready_future<Result<pb::RoomEvent>>(
         Error{ErrorCode::kUnavailable, "the room was placed again, and waits for its members"});
@@ -103,14 +92,17 @@ Future<Result<pb::RoomEvent>> RoomController::propose_command(
   };
   const bool may_change_window =
       kind == pb::COMMAND_SET_MUTED || kind == pb::COMMAND_REMOVE || kind == pb::COMMAND_LEAVE;
-  if (may_change_window && !is_own_leave(log_->get_record(), request)) {
+  if (may_change_window) {
+    const auto decide_change = [this, decide](const pb::RoomRecord& record) {
+      return former_clock_guard_.check_decision(record, snapshot_, get_tick_at(get_room_time()),
+                                                decide(record));
+    };
     return await_saved_windows(
-        fence_keeper_->propose_event({decide, limit, command_id, is_from_member}));
+        fence_keeper_->propose_event({decide_change, limit, command_id, is_from_member}));
   }
-  auto outcome = log_->propose_event(
+  return log_->propose_event(
       [decide, limit](const pb::RoomRecord& record) { return limit(decide(record)); }, command_id,
       is_from_member, request.cancels_join());
-  return may_change_window ? await_saved_windows(std::move(outcome)) : outcome;
 }
 
 Future<Result<pb::RoomEvent>> RoomController::await_saved_windows(
@@ -137,6 +129,7 @@ Future<Result<pb::RoomEvent>> RoomController::await_saved_windows(
 Future<Result<pb::JoinGrant>> RoomController::join_member(pb::RoomJoinRequest request) {
   // The log owns the promise that this coroutine waits on, so owning the log would form a cycle.
   const std::weak_ptr<RoomController> room = weak_from_this();
+  former_clock_guard_.record_request(log_->get_record(), request.claims().user_id());
   if (awaits_first_standby())
     co_return Error{ErrorCode::kUnavailable, "no standby holds the room yet"};
   if (are_seats_deferred_ && !try_reserve_deferred_seats()) {

@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "mixer/commands/former_clock.h"
 #include "mixer/commands/request_limits.h"
 #include "mixer/commands/room_log.h"
 #include "mixer/commands/room_timeouts.h"
@@ -166,6 +167,7 @@ class RoomController final : public RoomLog::Owner,
   RoomSnapshot snapshot_;
   RoomHandle room_;
   const std::shared_ptr<RoomLog> log_;
+  FormerClockGuard former_clock_guard_;
   const std::shared_ptr<FenceKeeper> fence_keeper_ = std::make_shared<FenceKeeper>(context_, *log_);
   const std::shared_ptr<StandbySync> standby_sync_;
   const std::shared_ptr<WindowSaver> window_saver_ = std::make_shared<WindowSaver>(context_);

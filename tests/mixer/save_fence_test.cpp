@@ -1,3 +1,5 @@
+#include "mixer/commands/command_rules.h"
+#include "mixer/commands/room_record.h"
 #include "mixer/failover/peer_rpc.pb.h"
 #include "tests/mixer/fenced_room.h"
 
@@ -247,21 +249,75 @@ TEST_F(SaveFenceMoveTest, FenceOutlivesBothStoresThatSyncedIt) {
   expect_capture_end(mute);
 }
 
-TEST_F(SaveFenceTest, OnlyTheRunsOwnLeaveEndsACaptureWithoutStores) {
+TEST_F(SaveFenceTest, NoLeaveEndsACaptureWithoutStores) {
   add_cut(mixer_hosts, {"store-0", "store-1"});
   pb::RoomCommandRequest request = make_own_leave();
   request.clear_issuer();
   request.clear_instance_id();
   EXPECT_TRUE(try_request(request).has_error(ErrorCode::kUnavailable));
   cluster.run_for(5s);
-  EXPECT_TRUE(try_request(make_own_leave()));
+  EXPECT_TRUE(try_request(make_own_leave()).has_error(ErrorCode::kUnavailable));
 }
 
-TEST_F(SaveFenceTest, RemovalFencesARunThatHasLeftAndSingsOn) {
+TEST_F(SaveFenceTest, OwnLeaveFencesARunThatSingsOn) {
   add_partition({get_mixer_id(0)});
   cluster.run_for(3s);
-  ASSERT_TRUE(try_request(make_own_leave()));
-  expect_capture_end(try_command(make_user_command(pb::COMMAND_REMOVE)));
+  expect_capture_end(try_request(make_own_leave()));
+}
+
+/// Ana sings on through a cut-off primary, while the record says that her run has settled.
+class SettledRunTest : public SaveFenceTest {
+ protected:
+  void SetUp() override {
+    add_partition({get_mixer_id(0)});
+    cluster.run_for(3s);
+    ASSERT_TRUE(cluster.apply_command(kRoom, make_command(pb::COMMAND_STOP)));
+    cluster.run_for(2s);
+  }
+
+  /// Commits the seal_take event that follows both singers' last declarations, as a primary that
+  /// then loses the room.
+  void commit_seal_event() {
+    pb::RoomRecord record = cluster.read_record(kRoom);
+    pb::RoomEvent event = mixer::make_mixer_event(pb::COMMAND_SEAL_TAKE);
+    event.mutable_command()->set_take_number(take_id.number);
+    event.set_sequence(record.state().sequence() + 1);
+    event.set_tick(get_anas_tick());
+    mixer::append_event(record, event);
+    record.set_fixed_sequence(event.sequence());
+    const cluster::Transaction write{
+        .puts = {{cluster::get_room_key(kRoom), record.SerializeAsString()}}};
+    ASSERT_TRUE(stores.wait_for(cluster.get_backend().key_value_store.commit(write)));
+  }
+
+  Tick get_anas_tick() const { return start_tick + ana->recorded_stamps.rbegin()->frame_index; }
+
+  /// The primary reads the record when this command's write fails.
+  void reload_record() { ASSERT_TRUE(try_command(make_user_command(pb::COMMAND_SET_READY, "bo"))); }
+};
+
+TEST_F(SettledRunTest, SealFencesItsCapture) {
+  commit_seal_event();
+  reload_record();
+  cluster.run_for(2s);
+  ASSERT_TRUE(cluster.read_record(kRoom).open_takes().empty());
+  const Tick finish_tick = get_anas_tick();
+  cluster.run_for(6s);
+  ASSERT_GT(get_anas_tick(), finish_tick + 250);
+  EXPECT_EQ(count_stored_frames(*ana, finish_tick + 1), 0);
+  EXPECT_EQ(count_lost_frames(*ana), 0);
+}
+
+TEST_F(SettledRunTest, MuteFencesItsCaptureBeforeTheStoresHaveSealed) {
+  // A seal needs etcd, and a fence does not.
+  add_cut({"store-0", "store-1", "store-2"}, etcd_hosts);
+  commit_seal_event();
+  reload_record();
+  const Result<pb::RoomEvent> mute = try_command(make_mute());
+  ASSERT_TRUE(mute);
+  cluster.run_for(6s);
+  ASSERT_EQ(cluster.read_record(kRoom).open_takes_size(), 1);
+  EXPECT_EQ(count_stored_frames(*ana, mute->tick() + kMuteDelayTicks), 0);
 }
 
 TEST_F(SaveFenceTest, FrozenPrimaryThatResumesCutOffSavesNothingAfterTheMute) {

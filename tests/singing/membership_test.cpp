@@ -29,6 +29,41 @@ TEST_F(MembershipTest, AReusedSeatCarriesNoAudioOfItsPreviousMember) {
   EXPECT_LT(std::ranges::max(std::span(heard).subspan(join_position)), 1e-4);
 }
 
+TEST_F(MembershipTest, MuteAfterAClockSkipWaitsForTheSingerAndFollowsAllItsFrames) {
+  RecordingMember& singer = add_member({});
+  start_song();
+  cluster.run_for(2s);
+  simulator::Network& network = cluster.simulation.network;
+  const auto partition = network.add_partition({singer.process.get_host()}, {"mixer-4"});
+  for (MixerHost& host : cluster.mixers) host.node.process.kill();
+  cluster.mixers.emplace_back(cluster, "mixer-4");
+  cluster.run_for(8s);
+  pb::RecoverRoomRequest request = cluster.make_recovery_request(kRoomId);
+  request.clear_room_time_ns();
+  request.set_clock_fallback(pb::CLOCK_FALLBACK_INTERRUPT_SONG);
+  ASSERT_TRUE(cluster.simulation.world.wait_for(
+      cluster.get_backend().transport.call<pb::RoomState>("mixer-4", request, 1s)));
+  pb::Command command = make_command(pb::COMMAND_SET_MUTED);
+  command.set_user_id("member-0");
+  command.set_flag(true);
+  const auto mute = cluster.send_command(kRoomId, command);
+  cluster.run_for(20s);
+  ASSERT_FALSE(mute.is_ready());
+
+  network.heal_partition(partition);
+  ASSERT_TRUE(cluster.simulation.world.wait_for(mute));
+  cluster.run_for(1s);
+  const size_t frame_count = singer.recorded_frame_count;
+  EXPECT_GT(frame_count, 29s / kFrameDuration);
+  cluster.run_for(20s);
+  EXPECT_EQ(singer.recorded_frame_count, frame_count);
+  EXPECT_EQ(singer.saved_frame_count, frame_count);
+  command.set_flag(false);
+  EXPECT_FALSE(cluster.apply_command(kRoomId, command)->is_capture_position_unknown());
+  // The playout skips with the clock, which TearDown() would report.
+  singer.playouts.resize(1);
+}
+
 TEST_F(MembershipTest, OnlyAMemberWhoAsksReceivesEachSeatsLevel) {
   const auto tone = audio::synthesize_tone(440, 10 * kSampleRate, 0.25F);
   const RecordingMember& singer =

@@ -1,51 +1,55 @@
 #include "mixer/commands/capture_fences.h"
 
 #include <algorithm>
+#include <set>
 
 #include "mixer/commands/capture_windows.h"
 #include "mixer/commands/room_record.h"
-#include "protocol/instance_hash.h"
+#include "mixer/commands/unsettled_captures.h"
+#include "store/client/take_state.h"
 
 namespace cuckoo::mixer {
 namespace {
 
-bool closes_last_window(const google::protobuf::RepeatedPtrField<pb::CaptureWindow>& windows,
-                        const pb::RoomEvent& event) {
-  if (windows.empty() || windows.rbegin()->has_end_tick()) return false;
-  pb::Participant participant;
-  *participant.add_windows() = *windows.rbegin();
-  update_capture(participant, windows.rbegin()->instance_id(), event, false);
-  return !may_be_capturing(participant);
+bool closes_last_window(const pb::Participant& participant, const pb::RoomEvent& event) {
+  if (participant.user_id() != event.command().user_id() || !may_be_capturing(participant))
+    return false;
+  pb::Participant changed;
+  *changed.add_windows() = *participant.windows().rbegin();
+  update_capture(changed, changed.windows(0).instance_id(), event, false);
+  return !may_be_capturing(changed);
 }
 
-bool needs_fence(const pb::TakeDescription& take, const pb::Participant& participant,
-                 const pb::RoomEvent& event) {
-  const pb::Command& command = event.command();
-  if (take.is_sealing() || participant.user_id() != command.user_id()) return false;
-  // These bind a run that has left by itself, and yet goes on sending to another mixer.
-  const bool is_mute_or_removal = command.kind() == pb::COMMAND_REMOVE ||
-                                  (command.kind() == pb::COMMAND_SET_MUTED && command.flag());
-  return closes_last_window(participant.windows(), event) ||
-         (is_mute_or_removal && participant.has_unfenced_leave());
+/// Returns the final fence of each unsettled capture whose last window is open.
+std::set<TakeFence> list_open_captures(const pb::RoomRecord& record) {
+  std::set<TakeFence> fences;
+  for (const auto& capture : record.unsettled_captures()) {
+    if (!capture.windows().empty() && !capture.windows().rbegin()->has_end_tick())
+      fences.insert({capture.take_number(), capture.member_id(), store::kFinalFenceNumber});
+  }
+  return fences;
 }
 
 }  // namespace
 
 std::vector<TakeFence> list_required_fences(const pb::RoomRecord& record,
                                             const pb::RoomEvent& event) {
-  std::vector<TakeFence> fences;
+  std::set<TakeFence> fences = list_open_captures(record);
+  if (!fences.empty()) {
+    pb::RoomRecord changed = record;
+    update_unsettled_captures(changed, event);
+    for (const TakeFence& fence : list_open_captures(changed)) fences.erase(fence);
+  }
   for (const pb::TakeDescription& take : record.open_takes()) {
     for (const pb::Participant& participant : take.participants()) {
-      if (needs_fence(take, participant, event))
-        fences.push_back({take.number(), participant.member_id(), participant.fence_number() + 1});
+      if (!closes_last_window(participant, event)) continue;
+      // The seal may not have reached the stores yet.
+      fences.insert(
+          {take.number(), participant.member_id(),
+           take.is_sealing() ? store::kFinalFenceNumber : participant.fence_number() + 1});
     }
   }
-  for (const auto& capture : record.unsettled_captures()) {
-    if (protocol::is_instance_of_user(capture, event.command().user_id()) &&
-        closes_last_window(capture.windows(), event))
-      fences.push_back({capture.take_number(), capture.member_id(), kFinalFenceNumber});
-  }
-  return fences;
+  return {fences.begin(), fences.end()};
 }
 
 void update_fence_numbers(pb::RoomRecord& record, const pb::RoomEvent& event) {
@@ -54,9 +58,8 @@ void update_fence_numbers(pb::RoomRecord& record, const pb::RoomEvent& event) {
       if (event.has_lifted_fence() && take.number() == event.command().take_number() &&
           participant.member_id() == event.lifted_fence().member_id())
         participant.set_fence_number(event.lifted_fence().number());
-      if (!needs_fence(take, participant, event)) continue;
-      if (event.is_fenced()) participant.set_fence_number(participant.fence_number() + 1);
-      participant.set_has_unfenced_leave(!event.is_fenced());
+      if (event.is_fenced() && !take.is_sealing() && closes_last_window(participant, event))
+        participant.set_fence_number(participant.fence_number() + 1);
     }
   }
 }

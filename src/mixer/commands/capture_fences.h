@@ -8,10 +8,6 @@
 
 namespace cuckoo::mixer {
 
-/// For a take that admits no more frames. Only a mixer with an outdated record admits any, so this
-/// fence is never lifted.
-inline constexpr uint32_t kFinalFenceNumber = 1U << 31;
-
 struct TakeFence {
   uint32_t take_number = 0;
   uint32_t member_id = 0;
@@ -20,7 +16,8 @@ struct TakeFence {
   auto operator<=>(const TakeFence&) const = default;
 };
 
-/// Returns the next fence of each capture that `event` would end if it followed `record`.
+/// Returns the next fence of each capture that `event` would end if it followed `record`. The
+/// stores' seal writes those of the captures that a seal_take event ends in its own take.
 std::vector<TakeFence> list_required_fences(const pb::RoomRecord& record,
                                             const pb::RoomEvent& event);
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "protocol/capture.h"
+#include "protocol/room_state.h"
 #include "protocol/window_runs.h"
 
 namespace cuckoo::mixer {
@@ -163,6 +164,16 @@ int count_capture_gaps(const pb::Participant& participant) {
     if (index > 0 && windows[index - 1].end_tick() < windows[index].first_tick()) ++gap_count;
   }
   return gap_count;
+}
+
+Tick get_latest_song_end_tick(const pb::TakeDescription& take) {
+  const uint32_t song_end = protocol::get_song_end(take.song());
+  Tick end_tick = 0;
+  for (const pb::Segment& segment : take.segments()) {
+    if (segment.take_number() == 0 || segment.start_frame_index() >= song_end) continue;
+    end_tick = std::max(end_tick, segment.start_tick() + song_end - segment.start_frame_index());
+  }
+  return end_tick;
 }
 
 void end_capture(pb::Participant& participant, Tick tick) {

@@ -30,6 +30,9 @@ int count_capture_gaps(const pb::Participant& participant);
 /// The participant may upload no frame that was captured after `tick`.
 void end_capture(pb::Participant& participant, Tick tick);
 
+/// Returns the tick at which the song ends for a singer who has missed any events of `take`.
+Tick get_latest_song_end_tick(const pb::TakeDescription& take);
+
 /// False for a leave that the run may not know of, such as a timeout.
 inline bool is_capture_ending_leave(const pb::RoomEvent& event) {
   return event.command().kind() == pb::COMMAND_LEAVE && event.command().id() != 0;

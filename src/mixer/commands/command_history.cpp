@@ -69,6 +69,7 @@ void retain_result(pb::RoomRecord& record, const pb::RoomEvent& event, Tick curr
   command.set_sequence(event.sequence());
   if (event.has_segment()) *command.mutable_segment() = event.segment();
   command.set_is_imposed(event.is_imposed());
+  command.set_is_capture_position_unknown(event.is_capture_position_unknown());
   append_past_command(*record.mutable_applied_commands(), command, current_tick);
 }
 
@@ -122,6 +123,7 @@ std::optional<Result<pb::RoomEvent>> find_applied_event(const pb::RoomRecord& re
   if (past->has_segment()) *event.mutable_segment() = past->segment();
   event.set_tick(past->tick());
   event.set_is_imposed(past->is_imposed());
+  if (past->is_capture_position_unknown()) event.set_is_capture_position_unknown(true);
   if (past->is_from_member()) event.set_is_from_member(true);
   return event;
 }

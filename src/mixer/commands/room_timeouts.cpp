@@ -230,6 +230,9 @@ pb::TakeDescription RoomTimeouts::describe_take(pb::TakeDescription take) const 
                           : stopped->second.tails.at(participant.member_id());
     if (tail.is_awaited && !tail.saved_tick) participant.set_is_complete(false);
     if (tail.saved_tick) end_capture(participant, *tail.saved_tick);
+    // Only the primary that decided the seal is sure to have seen the last declaration.
+    if (participant.has_settled_tick()) end_capture(participant, participant.settled_tick());
+    participant.clear_settled_tick();
   }
   if (take.number() == abandoned_take_.number) take.set_abandoned_tick(abandoned_take_.tick);
   return take;

@@ -365,8 +365,8 @@ void RoomController::propose_due_events() {
   const size_t due_count = list_events(log_->get_record()).size();
   for (size_t index = pending_event_count_; index < due_count; ++index) {
     ++pending_event_count_;
-    log_->propose_event(proposal).then(
-        [weak_room = weak_from_this()](const Result<pb::RoomEvent>&) {
+    fence_keeper_->propose_event({proposal, std::identity()})
+        .then([weak_room = weak_from_this()](const Result<pb::RoomEvent>&) {
           const auto room = weak_room.lock();
           if (!room) return;
           --room->pending_event_count_;

@@ -47,6 +47,9 @@ inline VisibleVersion get_visible_version(const pb::TakeState& state) {
 pb::TakeState merge_states(const pb::TakeState& left, const pb::TakeState& right);
 
 using CaptureFences = google::protobuf::RepeatedPtrField<pb::CaptureFence>;
+/// For a take that admits no more frames. Only a mixer with an outdated record admits any, so this
+/// fence is never lifted.
+inline constexpr uint32_t kFinalFenceNumber = 1U << 31;
 /// Returns 0 if the member has no fence.
 uint32_t get_fence_number(const CaptureFences& fences, MemberId member_id);
 /// Leaves each member's highest fence in `target`, sorted by member id.

@@ -38,6 +38,20 @@ void add_users(const pb::Manifest& manifest, const pb::TakeState& previous_state
   add_missing_users(previous_state, state);
 }
 
+/// The room follows only the captures that are open at their take's seal, so no later command
+/// would write a fence for the others.
+void fence_ended_captures(const pb::TakeDescription& description, pb::TakeState& state) {
+  if (!description.is_sealing() || state.is_deleted()) return;
+  CaptureFences fences;
+  for (const pb::Participant& participant : description.participants()) {
+    if (participant.windows().empty() || !participant.windows().rbegin()->has_end_tick()) continue;
+    pb::CaptureFence& fence = *fences.Add();
+    fence.set_member_id(participant.member_id());
+    fence.set_number(kFinalFenceNumber);
+  }
+  merge_capture_fences(fences, *state.mutable_capture_fences());
+}
+
 void log_stems_without_user(const pb::Manifest& manifest, const pb::TakeState& state) {
   for (const pb::Stem& stem : manifest.stems()) {
     if (has_user(state, stem.member_id())) continue;
@@ -95,6 +109,7 @@ Future<Status> Sealer::attempt_seal(TakeId take_id, WriterDeclaration declaratio
       decision = co_await choose_manifest(take_id, *seal_key, declaration);
     if (decision.has_error(ErrorCode::kConflict)) break;
     if (!decision) co_return decision.error();
+    if (declaration.description) fence_ended_captures(*declaration.description, decision->state);
     const QuorumCaller caller = replica_.make_caller();
     const Status status = co_await caller.write_state(decision->state);
     if (!status) co_return status;
