@@ -59,12 +59,13 @@ protocol::Health RoomHealth::get_primary_health(bool has_pending_write) const {
   return make_health(has_etcd, has_stores && (has_etcd || are_stores_proven));
 }
 
-protocol::Health RoomHealth::get_standby_health() const {
+protocol::Health RoomHealth::get_standby_health(bool has_waiting_command) const {
   if (time_since_stall_ < kStallRecoveryTime) return {.refuses_rooms = true};
   // The primary may have missed a short outage, and would then look healthier even without etcd.
-  const Duration store_delay = stores_.outage_duration > kStoreLossReportDelay / 2
-                                   ? kStoreRecoveryReportDelay
-                                   : kStoreLossReportDelay;
+  const Duration store_delay =
+      !has_waiting_command && stores_.outage_duration > kStoreLossReportDelay / 2
+          ? kStoreRecoveryReportDelay
+          : kStoreLossReportDelay;
   return make_health(etcd_.reachable_time > kEtcdRecoveryReportDelay && !is_renewal_overdue_,
                      stores_.reachable_time > store_delay);
 }

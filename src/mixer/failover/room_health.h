@@ -30,7 +30,9 @@ class RoomHealth {
 
   /// With `has_pending_write`, the loss of etcd is reported at once, because a command is waiting.
   [[nodiscard]] protocol::Health get_primary_health(bool has_pending_write = false) const;
-  [[nodiscard]] protocol::Health get_standby_health() const;
+  /// With `has_waiting_command`, a recovery of the stores is reported sooner, because the primary
+  /// may have lost etcd.
+  [[nodiscard]] protocol::Health get_standby_health(bool has_waiting_command = false) const;
 
  private:
   struct Dependency {

@@ -42,6 +42,14 @@ TEST(RoomHealth, AStandbyReportsTheLossOfEtcdBeforeAPrimaryWithAPendingWrite) {
   EXPECT_EQ(health.get_primary_health(false), kFullHealth);
 }
 
+TEST(RoomHealth, AStandbyWithAWaitingCommandReportsARecoveryOfTheStoresSooner) {
+  RoomHealth health;
+  observe_for(health, 750ms, false);
+  observe_for(health, 1250ms, true);
+  EXPECT_TRUE(health.get_standby_health(false).has_lost_stores);
+  EXPECT_EQ(health.get_standby_health(true), kFullHealth);
+}
+
 TEST(RoomHealth, AStalledMixerTakesNoRoomAndReportsOnlyALongOutage) {
   RoomHealth health;
   observe_for(health, 1s, true, 200ms);

@@ -156,7 +156,7 @@ protocol::Health RoomController::get_primary_health() const {
 }
 
 protocol::Health RoomController::get_standby_health() const {
-  protocol::Health health = health_.get_standby_health();
+  protocol::Health health = health_.get_standby_health(has_waiting_command());
   // A primary without etcd can neither apply a command nor name a standby that has seats.
   const bool is_needed =
       has_waiting_command() &&
