@@ -51,7 +51,14 @@ Duration RoomClockMap::get_true_time(RoomTime time, uint32_t mixer_id) const {
   const std::vector<Offset>& offsets = (entry == offsets_.end() ? offsets_.begin() : entry)->second;
   const auto offset = std::ranges::lower_bound(offsets.begin(), offsets.end() - 1, room_time, {},
                                                &Offset::room_time);
-  return room_time + offset->true_minus_room;
+  if (offset == offsets.begin() || offset->room_time <= room_time)
+    return room_time + offset->true_minus_room;
+  // There are no samples while all members are offline, and the mixer's clock drifts meanwhile.
+  const Offset& previous = *std::prev(offset);
+  const double fraction = to_seconds(room_time - previous.room_time) /
+                          to_seconds(offset->room_time - previous.room_time);
+  return room_time + previous.true_minus_room +
+         from_seconds(fraction * to_seconds(offset->true_minus_room - previous.true_minus_room));
 }
 
 }  // namespace cuckoo::checker
