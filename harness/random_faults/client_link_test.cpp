@@ -274,6 +274,22 @@ TEST_F(ClientLinkTest, JitterKeepsTheUplinkWithinItsRates) {
   }
 }
 
+TEST_F(ClientLinkTest, FalseAlarmsAddLittleToTheGapOfAFailover) {
+  constexpr int kSeedCount = 6;
+  double mean_gap_ms = 0;
+  for (int seed = 1; seed <= kSeedCount; ++seed) {
+    simulate_scenario(
+        {.more = "[links.mobile]\ndelay_ms = 32\nuplink_extra_delay_ms = 8\njitter_ms = 6\n"
+                 "[[faults]]\nat_s = 20\naction = 'kill'\ntarget = 'mixer:busiest'",
+         .room = "singers = { 4 = 1 }\nlinks = { mobile = 1 }\naudio_fraction = 0",
+         .duration_s = 22,
+         .seed = seed});
+    mean_gap_ms += summary_.faults.at(0).gap.get_percentile_ms(1) / kSeedCount;
+  }
+  fmt::print("{:.0f} ms\n", mean_gap_ms);
+  EXPECT_LT(mean_gap_ms, 115);
+}
+
 LinkScenario make_long_jittery_scenario(bool saves_data, int loss_percent = 3) {
   return {.more = fmt::format(
               "data_saver = {}\n[links.mobile]\ndelay_ms = 85\njitter_ms = 15\nloss_percent = {}",

@@ -18,12 +18,13 @@ class AlarmMargin {
     level_time_ = now;
   }
 
-  [[nodiscard]] bool has_frequent_false_alarms(Time now) const {
-    return get_level(now) > kThreshold;
+  /// The margin without the limit that the round trip sets.
+  [[nodiscard]] Duration get_unlimited_margin(Time now) const {
+    return std::max(get_level(now) - kThreshold, Duration());
   }
 
   [[nodiscard]] Duration get_margin(Time now, Duration round_trip) const {
-    return std::max(std::min(get_level(now) - kThreshold, kMaxRoundTrip - round_trip), Duration());
+    return std::max(std::min(get_unlimited_margin(now), kMaxRoundTrip - round_trip), Duration());
   }
 
  private:

@@ -14,7 +14,7 @@ constexpr Duration kFirstAlarmTimeout = 1500ms;
 /// Once any mixer has opened a session, one round trip and one repeated Hello remain.
 constexpr Duration kOpenSessionAlarmTimeout = 400ms;
 /// On a link where an alarm would leave a gap above 100 ms, frames go to the first standby as soon
-/// as a mix is this much later than its mean arrival time.
+/// as a mix is this much later than its mean arrival time. False alarms lengthen it.
 constexpr Duration kOverdueMixMargin = 12ms;
 constexpr Duration kMinEarlyDuplicationRoundTrip = 55ms;
 /// Beyond the round trip, the time that a standby has to acknowledge an alarm packet.
@@ -292,11 +292,11 @@ void MediaChannel::record_mix_arrival(Time now, RoomTime send_time) {
   is_mix_overdue_ = false;
   mix_overdue_time_ = Time::max();
   if (options_.duplicates_uplink || mean_round_trip_ < kMinEarlyDuplicationRoundTrip ||
-      !traffic_.allows_early_duplication() || alarm_margin_.has_frequent_false_alarms(now))
+      !traffic_.allows_early_duplication())
     return;
   mix_overdue_time_ =
       std::max(now, mean_arrival_origin_ + send_time.time_since_epoch() + kFrameDuration) +
-      kOverdueMixMargin;
+      kOverdueMixMargin + alarm_margin_.get_unlimited_margin(now);
 }
 
 void MediaChannel::start_early_duplication(Time now) {
