@@ -1,10 +1,29 @@
 # CHECK-11: gaps in the checker after the relay and the new store quorum
 
-An independent review found these. None is fixed.
+An independent review found these. All figures are simulated.
 
-| Case | Cause |
+## Two checks had become looser
+
+**A frame that reached any mixer excused every mixer's mix.** The history did not say which packets a standby may relay. It now marks
+those that carry an alarm. Only such a packet excuses a mix, and only the primary's. No client can observe the relay itself.
+
+**Behind a scripted bottleneck, a marker over 5 ms off counted as unreadable.**
+
+| Option | Outcome |
 |---|---|
-| A frame that reached any mixer excuses every mixer's mix | The rule for relayed frames also applies without an alarm, and to a standby's mix |
-| Behind a scripted bottleneck, a marker at a wrong offset is not judged | Only unreadable markers should be exempt |
-| Seed 92005 of `--store-outages` fails `all_saved` | The take waits for two singers' backlog. `find_backlog_end` starts that 20 s after the stop, but the mixer counts only the time in which the stores are writable |
-| Seed 92012 fails `all_saved` | A wiped store never had both peers. `find_store_quorum_losses` must extend a comparison by a peer's silence |
+| Judge every match | False violations: 1 with a slow downlink and at least 5 with a slow uplink, at unrelated offsets of 10 to 29 ms. The detector accepts a confidence of 6 over a few hundred offsets, and these runs search for thousands of absent markers |
+| Judge every match but a distant one below a confidence of 9 | Kept. Both runs pass. The false match with the slow downlink has 6.5. Mixes that were shifted by 12.5 ms on that link gave 8 to 20, and fail |
+
+A marker that the reduced bitrate has destroyed is still unjudged behind a scripted bottleneck, as the promises allow for that bitrate.
+
+## Three errors of the harness under the new quorum rule
+
+No frame was lost in these seeds. Each correction has a test of its boundary, on both sides.
+
+| Seeds | What happened | Correction |
+|---|---|---|
+| 92005 of `--store-outages` | The stores had no quorum from 19 to 110 s. The singers returned at 113 s with a backlog of 99 s, and the takes finished at most 0.4 s after their declarations. The mixer runs the last 5 s of a grace period only while the stores are writable, and a singer declares a take only after the frames of earlier takes | `find_backlog_end` follows both rules |
+| 92012 of `--store-outages` | A wiped store lacked one peer until 39 s and the other from 16 s on, so it never had both | A peer's fault extends the period in which a store is unverified |
+| 71001981, 71002107, 71008319 | All stores restarted, and one then fell silent for 40 s. That outlasted the sealing period, so the fault was never undone and the group waited for ever | The generator lengthens the sealing period. The takes must finish within 30 s of the store's return, and are read |
+
+**Wrong guess.** That the last three read the takes too early. They never read them.

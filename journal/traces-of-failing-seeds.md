@@ -42,3 +42,23 @@ They were chosen beforehand and run on ecd4f748. Nine failed, and none lost a fr
 | 54006471, 54009456 | `store_isolation`, `timeliness` | MISS-35, MISS-37 |
 | 54002476, 54003548 | Command latency with a slow etcd | MISS-36 |
 | 54003645 | A take finished after 30.6 s, in a partition with a wiped store. It fails on 6a17ad89 too | MISS-85 |
+
+## Seeds 71000001 to 71010000
+
+Fifteen failed at 8457e5a3. None loses a frame or gives a wrong answer. "Passes without" means a rerun without that client event.
+
+| Seed | Failure | What the history shows | Bug |
+|---|---|---|---|
+| 71001981, 71002107, 71008319 | Takes never read | A fault of 40 s was never undone | The harness; [fixed](bug-CHECK-11-checker-gaps.md) |
+| 71003461 | Two mixes 5.02 ms early | They left 3.9 ms early. Both members were then suspended, and the checker took the mixer's clock offset from a sample after their return, with 1.1 ms of drift | The checker; it now interpolates |
+| 71002448 | A command takes 3.2 s | All disks were full for 0.1 s, and the primary then lost etcd. The standby reported the stores as lost for 3 s more than the primary, so it looked less healthy | MISS-36; fixed: a standby at which a command waits reports the stores after 1 s |
+| 71001288 | Gap of 395 ms | A singer's uplink became 30 ms slower just before a pause of 147 ms. The standby raised its deadline by 10 ms a tick, and the primary did so again from 0 after it resumed. Passes without the link change | MISS-35, MISS-39 |
+| 71001204, 71001768 | `failover_gap` has no cases | In the only room that failed over, no two members had heard each other just before: the others were offline, killed or had just joined | No promise is broken |
+| 71008433 | Survivors' lag p99 is 20 ms higher | Links changed 1.4 s after the fault in six rooms, which raises the lag of their other pairs too. Passes without the link change | MISS-35 |
+| 71002737, 71009075 | 3.67 and 3.56% concealed | A link change and a mixer fault add up in 20 s. Both pass `lag` without the link change | MISS-35 |
+| 71000091, 71006807, 71006890 | 3.06 to 3.63% concealed | Two mixers fail in a room with a round trip of 150 ms, and a long absence leaves few other frames. All pass without the absence | MISS-35 |
+| 71000773 | Lag p99 of 259 ms | A room with two round trips of 150 ms failed over twice in 1.6 s, and its lag stayed near 260 ms for 3 s. Not traced further | MISS-35 |
+
+One pool failed `store_isolation`, with a lag p99 of 191.0 ms against a limit of 188.2. It was not traced, because the message did not name the pool. It now does.
+
+**Wrong guess.** For 71002448, that the standby could tell from the primary's health that it was needed. The partition had cut off the primary's beacons too.

@@ -49,7 +49,7 @@ bool is_exempt_from_alignment(const ClientView& client, Duration time) {
   });
 }
 
-/// For a marker of a seat in `seat_mask` that is missing or misplaced. Markers do not survive a
+/// For a marker of a seat in `seat_mask` that is unreadable. Markers do not survive a
 /// reduced bitrate, so the finding is then that bitrate, which only a scripted bottleneck permits.
 /// Returns false if the bitrate was full.
 bool attribute_to_bitrate(RoomView& room, Check check, const ClientView& listener, Duration time,
@@ -63,13 +63,6 @@ bool attribute_to_bitrate(RoomView& room, Check check, const ClientView& listene
                        tick);
   }
   return reduction != Reduction::kNone;
-}
-
-/// The same for a marker that was measured at `offset`, or not found.
-bool is_marker_unreadable(RoomView& room, const ClientView& listener, Duration time, Tick tick,
-                          uint8_t seat_index, std::optional<Duration> offset) {
-  return (!offset || std::chrono::abs(*offset) > kMaxAlignmentError / 2) &&
-         attribute_to_bitrate(room, Check::kAlignment, listener, time, tick, 1U << seat_index);
 }
 
 void evaluate_alignment(RoomView& room, const ClientView& listener, Duration time, Tick tick,
@@ -156,15 +149,14 @@ class MixStreamChecker {
   std::optional<Duration> measure_offset(const history::MixRecord& mix, const ClientView& singer) {
     const history::CaptureRecord& capture = *singer.get_records(mix.tick).capture;
     if (!capture.is_voiced || is_exempt_from_alignment(singer, capture.time)) return std::nullopt;
-    const std::optional<double> offset = markers::locate_marker(
+    const std::optional<markers::MarkerMatch> match = markers::locate_marker(
         audio_, static_cast<int64_t>(get_start_index(mix)), capture.seat_index,
         {singer.records.description.voice_seed, mix.stamp.frame_index});
-    const auto time_offset =
-        offset ? std::optional(from_seconds(*offset / kSampleRate)) : std::nullopt;
-    if (is_marker_unreadable(room_, listener_, mix.departure_time, mix.tick, capture.seat_index,
-                             time_offset))
+    if ((!match || markers::may_be_noise(*match)) &&
+        attribute_to_bitrate(room_, Check::kAlignment, listener_, mix.departure_time, mix.tick,
+                             1U << capture.seat_index))
       return std::nullopt;
-    if (time_offset) return time_offset;
+    if (match) return from_seconds(match->offset_samples / kSampleRate);
     room_.add_cases(Check::kAlignment);
     room_.add_violation(Check::kAlignment, mix.departure_time, &listener_,
                         "the mix of tick {} claims seat {}, but its marker for {} is not within "
@@ -283,10 +275,10 @@ void check_speaker_markers(RoomView& room, const ClientView& client) {
       continue;
     }
     // A listener's own seat stands for its backing track, which no codec touches.
-    if (marker.seat_index != client.get_seat_index(playout->time) &&
-        is_marker_unreadable(
-            room, client, playout->time, marker.tick, marker.seat_index,
-            marker.is_found ? std::optional<Duration>(marker.offset) : std::nullopt))
+    if ((!marker.is_found || marker.may_be_noise) &&
+        marker.seat_index != client.get_seat_index(playout->time) &&
+        attribute_to_bitrate(room, Check::kAlignment, client, playout->time, marker.tick,
+                             1U << marker.seat_index))
       continue;
     spreads[marker.tick].add_offset(marker.offset);
     if (!marker.is_found) {

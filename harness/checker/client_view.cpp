@@ -1,6 +1,7 @@
 #include "harness/checker/client_view.h"
 
 #include <bit>
+#include <span>
 
 namespace cuckoo::checker {
 namespace {
@@ -18,6 +19,14 @@ bool is_scripted(DeliveryStatus delivery) {
 bool is_live(const history::UplinkRecord& uplink, const TickRecords& tick) {
   return uplink.send_time < tick.first_send_time + 1ms &&
          (tick.mix == nullptr || tick.mix->mixer_id == uplink.mixer_id);
+}
+
+void add_arrival(std::span<TickRecords::Arrival> arrivals, const history::UplinkRecord& uplink) {
+  for (TickRecords::Arrival& arrival : arrivals) {
+    if (arrival.mixer_id != uplink.mixer_id && arrival.mixer_id != 0) continue;
+    arrival = {uplink.mixer_id, std::min(arrival.time, uplink.arrival_time)};
+    break;
+  }
 }
 
 }  // namespace
@@ -87,11 +96,8 @@ void ClientView::index_uplinks() {
     tick->first_send_time = std::min(tick->first_send_time, uplink.send_time);
     if (uplink.delivery != DeliveryStatus::kDelivered && uplink.delivery != DeliveryStatus::kHeld)
       continue;
-    for (TickRecords::Arrival& arrival : tick->arrivals) {
-      if (arrival.mixer_id != uplink.mixer_id && arrival.mixer_id != 0) continue;
-      arrival = {uplink.mixer_id, std::min(arrival.time, uplink.arrival_time)};
-      break;
-    }
+    add_arrival(tick->arrivals, uplink);
+    if (uplink.is_alarmed) add_arrival(tick->alarmed_arrivals, uplink);
   }
   for (const history::UplinkRecord& uplink : records.uplinks) {
     TickRecords* tick = find_records(uplink.tick);

@@ -30,6 +30,8 @@ struct TickRecords {
   history::Timestamp first_send_time = history::kNever;
   /// The captured frame's first arrival at each of the first three mixers that it reached.
   std::array<Arrival, 3> arrivals;
+  /// The same for the packets that carried an alarm, which are the only ones that a standby relays.
+  std::array<Arrival, 3> alarmed_arrivals;
   /// A scripted link dropped or held the live frame, or the mix frame.
   bool is_uplink_scripted = false;
   bool is_downlink_scripted = false;

@@ -81,6 +81,17 @@ class MixContentChecker {
                         [&](const auto& entry) { return entry.second.contains(time); });
   }
 
+  /// Returns when the frame first reached a standby that could relay it to the sender of `mix`, or
+  /// kNever. Only a packet with an alarm is relayed, and only to the primary.
+  [[nodiscard]] Duration find_relay_time(const MixRecord& mix, const TickRecords& sung) const {
+    Duration time = history::kNever;
+    if (mix.is_backup) return time;
+    for (const TickRecords::Arrival& arrival : sung.alarmed_arrivals) {
+      if (arrival.mixer_id != mix.mixer_id) time = std::min<Duration>(time, arrival.time);
+    }
+    return time;
+  }
+
   void check_singer_frame(const ClientView& listener, const MixRecord& mix, Duration due_time,
                           const TickRecords& sung) {
     const uint8_t seat_index = sung.capture->seat_index;
@@ -107,9 +118,7 @@ class MixContentChecker {
     } else if (arrival_time > mix.departure_time + kArrivalMargin) {
       room_.add_cases(Check::kConcealment);
       // The load generator reads the clock after sending, and can be preempted in between.
-      // A standby can relay the frame.
-      const Duration first_arrival_time =
-          std::ranges::min(sung.arrivals, {}, &TickRecords::Arrival::time).time;
+      const Duration first_arrival_time = std::min(arrival_time, find_relay_time(mix, sung));
       if (is_mixed &&
           first_arrival_time - room_.run.schedule_accuracy.max_lateness > mix.departure_time) {
         room_.add_violation(Check::kConcealment, mix.departure_time, &listener,

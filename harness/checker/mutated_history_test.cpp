@@ -259,6 +259,24 @@ TEST_F(MutatedHistory, TakeMayWaitOnlyForTheBacklogOfASingerWhoReturnedInTheGrac
   EXPECT_TRUE(is_late(31s, 46s));
 }
 
+TEST_F(MutatedHistory, TakeMayWaitForASingerWhoReturnedJustAfterTheStores) {
+  const auto is_late = [this](Timestamp outage_start, Timestamp return_time) {
+    edited.run.faults.push_back({"pause",
+                                 "store:all",
+                                 history::NodeRole::kStore,
+                                 {"store-0", "store-1", "store-2"},
+                                 {outage_start, 100s},
+                                 true});
+    get_singer().client_events.push_back({history::ClientEventKind::kOutage, {7s, return_time}});
+    get_singer().saves.back().time = 140s;
+    get_take().finish_time = 141s;
+    return is_caught(Check::kAllSaved, "not finished within 30 s");
+  };
+  EXPECT_FALSE(is_late(9s, 104s));
+  EXPECT_TRUE(is_late(9s, 106s));
+  EXPECT_TRUE(is_late(31s, 104s));
+}
+
 TEST_F(MutatedHistory, FailsAdmissionSoonAfterStoreFaultsAndWithoutAnEtcdLeader) {
   edited.run.faults.push_back({"slow_disk",
                                "store:all",
@@ -491,6 +509,40 @@ TEST_F(MutatedHistory, LetsARelaunchedAppLoseOnlyItsLastSecond) {
     singer.relaunch_time = 20s;
     EXPECT_EQ(is_caught(Check::kAllSaved, "never acknowledged"), frame_count > 50);
   }
+}
+
+TEST_F(MutatedHistory, AcceptsAFrameFromAStandbyOnlyIfItCouldBeRelayed) {
+  struct Case {
+    bool is_alarmed = true;
+    bool is_backup = false;
+    history::Timestamp delay{};
+  };
+  // The singer sends one frame only to a standby, but the mixes still have it.
+  const auto is_reported = [this](Case planted) {
+    ClientHistory& singer = get_singer();
+    const auto capture = std::ranges::find_if(singer.captures, [&](const auto& candidate) {
+      return candidate.is_voiced && candidate.tick > singer.mixes.at(200).tick;
+    });
+    for (history::UplinkRecord& uplink : singer.uplinks) {
+      if (uplink.tick != capture->tick) continue;
+      ++uplink.mixer_id;
+      uplink.delivery = DeliveryStatus::kDelivered;
+      uplink.arrival_time = uplink.send_time + planted.delay;
+      uplink.is_alarmed = planted.is_alarmed;
+    }
+    for (ClientHistory& listener : get_room().clients) {
+      for (history::MixRecord& mix : listener.mixes) {
+        if (&listener == &singer || mix.tick != capture->tick) continue;
+        mix.mixed_seats |= 1U << capture->seat_index;
+        mix.is_backup = planted.is_backup;
+      }
+    }
+    return is_caught(Check::kConcealment, "had not arrived");
+  };
+  EXPECT_FALSE(is_reported({}));
+  EXPECT_TRUE(is_reported({.is_alarmed = false}));
+  EXPECT_TRUE(is_reported({.is_backup = true}));
+  EXPECT_TRUE(is_reported({.delay = 500ms}));
 }
 
 TEST_F(MutatedHistory, FailsTheMixAndAdmissionChecks) {

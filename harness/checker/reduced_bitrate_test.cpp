@@ -41,5 +41,33 @@ INSTANTIATE_TEST_SUITE_P(Links, SlowReducedBitrateTest,
                          testing::Values("{ delay_ms = 18, downlink_kbit_s = 50 }",
                                          "{ delay_ms = 18, uplink_kbit_s = 50 }"));
 
+/// Counts every frame as reduced, so that no marker of a full bitrate can reveal a planted fault.
+uint64_t count_misplaced_markers(history::History history, const auto& plant_fault) {
+  for (history::ClientHistory& client : history.rooms.front().clients) {
+    client.client_events.push_back({history::ClientEventKind::kUplinkBottleneck, {}});
+    for (history::CaptureRecord& capture : client.captures) capture.is_reduced = true;
+    plant_fault(client);
+  }
+  return summarize_history(history, 1).get_check(Check::kAlignment).violation_count;
+}
+
+TEST(SlowMisplacedMarkerTest, FailsInAMixBehindAScriptedBottleneck) {
+  const history::History history = simulate_trio("{ delay_ms = 18, downlink_kbit_s = 50 }");
+  const auto shift_mixes = [](history::ClientHistory& client) {
+    for (history::MixRecord& mix : client.mixes) mix.delay_samples += kSampleRate / 80;
+  };
+  EXPECT_EQ(count_misplaced_markers(history, [](history::ClientHistory&) {}), 0);
+  EXPECT_GT(count_misplaced_markers(history, shift_mixes), 0);
+}
+
+TEST(SlowMisplacedMarkerTest, FailsInSpeakerOutputBehindAScriptedBottleneck) {
+  const history::History history = simulate_trio("{ delay_ms = 18 }");
+  const auto shift_markers = [](history::ClientHistory& client) {
+    for (history::SpeakerMarkerRecord& marker : client.speaker_markers) marker.offset += 12ms;
+  };
+  EXPECT_EQ(count_misplaced_markers(history, [](history::ClientHistory&) {}), 0);
+  EXPECT_GT(count_misplaced_markers(history, shift_markers), 0);
+}
+
 }  // namespace
 }  // namespace cuckoo::checker

@@ -9,6 +9,8 @@ namespace {
 constexpr Duration kMaxFinishLatency = 30s;
 constexpr Duration kMaxRevisionLatency = 30s;
 constexpr Duration kMaxLossAtKill = 1s;
+/// The last part of a take's grace period runs only while the stores have a quorum.
+constexpr Duration kMinGraceAfterStoreOutage = 5s;
 
 /// What became of one captured frame of a take.
 struct FrameOutcome {
@@ -102,7 +104,8 @@ class TakeChecker {
  public:
   explicit TakeChecker(RoomView& room)
       : room_(room),
-        outages_(find_store_quorum_losses(room.run)),
+        store_outages_(find_store_quorum_losses(room.run)),
+        outages_(store_outages_),
         last_store_loss_(find_last_store_loss(room.run)) {
     outages_.insert(outages_.end(), room.run.leaderless_intervals.begin(),
                     room.run.leaderless_intervals.end());
@@ -203,17 +206,24 @@ class TakeChecker {
   }
 
   /// When the singers who were back from an outage by the end of the grace period, and stayed, had
-  /// their last frame acknowledged before `finish_time`. The take must wait for them.
+  /// their last frame acknowledged before `finish_time`. The take must wait for them. A singer
+  /// declares a take only after the frames of earlier takes, so those count too.
   [[nodiscard]] Duration find_backlog_end(uint32_t number, const TakeState& take,
                                           Duration finish_time) const {
     const Duration grace_end = take.end_time + protocol::kSealGracePeriod;
+    Duration return_deadline = grace_end;
+    for (const Period outage : store_outages_) {
+      if (outage.start < grace_end)
+        return_deadline = std::max(return_deadline, outage.end + kMinGraceAfterStoreOutage);
+    }
     Duration end_time{};
     for (const Stem& stem : stems_) {
       if (stem.client->records.end_reason == history::EndReason::kCrashed) continue;
       for (const FrameOutcome& frame : stem.frames) {
-        if (frame.get_stamp().take_number == number && frame.save_time > grace_end &&
+        if (frame.get_stamp().take_number <= number && frame.save_time > grace_end &&
             frame.save_time < finish_time &&
-            !stem.client->is_disconnected({grace_end, frame.save_time}))
+            !stem.client->is_disconnected(
+                {std::min<Duration>(return_deadline, frame.save_time), frame.save_time}))
           end_time = std::max<Duration>(end_time, frame.save_time);
       }
     }
@@ -462,6 +472,7 @@ class TakeChecker {
   }
 
   RoomView& room_;
+  std::vector<Period> store_outages_;
   /// Without a quorum of stores or of etcd.
   std::vector<Period> outages_;
   Duration last_store_loss_;

@@ -61,8 +61,9 @@ struct UplinkRecord {
   Timestamp send_time{};     ///< When it entered the emulated uplink.
   Timestamp arrival_time{};  ///< When it left it for the mixer. Unused if it was not delivered.
   DeliveryStatus delivery = DeliveryStatus::kDelivered;
+  bool is_alarmed = false;  ///< The packet carried an alarm, so a standby may relay it.
   PacketId packet_id = 0;
-  CUCKOO_FIELDS(send_time, arrival_time, delivery, tick, mixer_id, packet_id)
+  CUCKOO_FIELDS(send_time, arrival_time, delivery, is_alarmed, tick, mixer_id, packet_id)
 };
 
 /// One mix frame that a mixer sent to the client. Most fields are those of session::MixFrame.
@@ -103,8 +104,9 @@ struct SpeakerMarkerRecord {
   Tick tick = 0;
   uint8_t seat_index = 0;  ///< A listener's own seat stands for its backing track.
   bool is_found = false;
-  Timestamp offset{};  ///< Positive if the marker came late.
-  CUCKOO_FIELDS(tick, seat_index, is_found, offset)
+  Timestamp offset{};         ///< Positive if the marker came late.
+  bool may_be_noise = false;  ///< markers::may_be_noise()
+  CUCKOO_FIELDS(tick, seat_index, is_found, offset, may_be_noise)
 };
 
 struct SaveRecord {

@@ -128,8 +128,8 @@ void LoadClient::on_room_event(const pb::RoomEvent& event, const pb::RoomState& 
   room_.state_handler(state);
 }
 
-void LoadClient::on_frame_sending(Tick tick, uint32_t mixer_id) {
-  pending_uplinks_.push_back({{tick, mixer_id}});
+void LoadClient::on_frame_sending(Tick tick, uint32_t mixer_id, bool is_alarmed) {
+  pending_uplinks_.push_back({{.tick = tick, .mixer_id = mixer_id, .is_alarmed = is_alarmed}});
 }
 
 void LoadClient::on_frame_captured(const client::CaptureReport& report) {

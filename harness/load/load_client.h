@@ -81,7 +81,7 @@ class LoadClient final : private client::ClientObserver, private ClientNetwork::
   void on_room_event(const pb::RoomEvent& event, const pb::RoomState& state) override;
   void on_clock_sample(const session::ClockSample& sample) override;
   void on_mix_frame(const session::MixFrame& frame) override;
-  void on_frame_sending(Tick tick, uint32_t mixer_id) override;
+  void on_frame_sending(Tick tick, uint32_t mixer_id, bool is_alarmed) override;
   void on_frame_saved(Stamp stamp) override { save_recorder_.on_frame_saved(stamp); }
   void on_frame_abandoned(Stamp stamp) override { save_recorder_.on_frame_abandoned(stamp); }
   void on_take_declared(uint32_t number) override { save_recorder_.on_take_declared(number); }

@@ -11,6 +11,8 @@ constexpr int kWindowStepSamples = 120;
 // expected position, and a few hundred in the whole search.
 constexpr double kClearConfidence = 6;
 constexpr double kWeakConfidence = 2.5;
+/// Where thousands of markers are absent, noise reaches kClearConfidence in some of the searches.
+constexpr double kCertainConfidence = 9;
 
 /// Undoes the resampling of the frame at `audio[start]`. At 1,500 ppm, it shifts the highest
 /// carriers by a third of their spacing. Returns nullopt unless `audio` holds the whole frame.
@@ -33,8 +35,12 @@ std::optional<BandSpectrum> analyze_frame(std::span<const float> audio, int64_t 
 
 }  // namespace
 
-std::optional<double> locate_marker(std::span<const float> audio, int64_t expected_index,
-                                    size_t seat_index, MarkerId id, double rate) {
+bool may_be_noise(const MarkerMatch& match) {
+  return std::abs(match.offset_samples) > kNearSamples && match.confidence < kCertainConfidence;
+}
+
+std::optional<MarkerMatch> locate_marker(std::span<const float> audio, int64_t expected_index,
+                                         size_t seat_index, MarkerId id, double rate) {
   const auto match_window = [&](int shift, int max_offset) -> MarkerMatch {
     const auto spectrum = analyze_frame(audio, expected_index + shift, seat_index, rate);
     if (!spectrum) return {};
@@ -44,7 +50,7 @@ std::optional<double> locate_marker(std::span<const float> audio, int64_t expect
   };
   const MarkerMatch near = match_window(0, kNearSamples);
   if (near.confidence >= kClearConfidence && std::abs(near.offset_samples) < kNearSamples) {
-    return near.offset_samples;
+    return near;
   }
   MarkerMatch best = near;
   for (int shift = -kSearchSamples; shift <= kSearchSamples; shift += kWindowStepSamples) {
@@ -54,9 +60,9 @@ std::optional<double> locate_marker(std::span<const float> audio, int64_t expect
   // A weak match counts only at the expected position, where few offsets were tried.
   if (near.confidence >= kWeakConfidence &&
       best.confidence < near.confidence + kClearConfidence - kWeakConfidence) {
-    return near.offset_samples;
+    return near;
   }
-  return best.confidence >= kClearConfidence ? std::optional(best.offset_samples) : std::nullopt;
+  return best.confidence >= kClearConfidence ? std::optional(best) : std::nullopt;
 }
 
 }  // namespace cuckoo::markers

@@ -72,6 +72,13 @@ std::array<HeardMix, kMaxSeats> mix_eight_voices(engine::MixEngine& engine, size
   return heard;
 }
 
+std::optional<double> find_offset(std::span<const float> audio, int64_t expected_index,
+                                  size_t seat_index, MarkerId id, double rate = 1) {
+  const std::optional<MarkerMatch> match =
+      locate_marker(audio, expected_index, seat_index, id, rate);
+  return match ? std::optional(match->offset_samples) : std::nullopt;
+}
+
 TEST(Voice, RendersTheSameSamplesInAnyBlockSize) {
   const std::vector<float> whole = render_voice(kSeed, 2, 0.8, -100, 10);
   Voice voice(kSeed, 2, 0.8);
@@ -99,8 +106,7 @@ TEST(Markers, MeasureAnyOffsetInTheSearchRange) {
   for (size_t seat = 0; seat < kMaxSeats; ++seat) {
     for (const int offset : {-1400, -481, -40, -1, 0, 7, 36, 50, 120, 479, 960, 1440}) {
       const std::vector<float> audio = render_voice(kSeed, seat, 1, -offset, 7);
-      EXPECT_NEAR(locate_marker(audio, 3 * kFrameSamples, seat, {kSeed, 3}).value_or(1e9), offset,
-                  2);
+      EXPECT_NEAR(find_offset(audio, 3 * kFrameSamples, seat, {kSeed, 3}).value_or(1e9), offset, 2);
     }
   }
 }
@@ -110,7 +116,11 @@ TEST(Markers, RarelyMatchAnotherVoiceOrPosition) {
   int match_count = 0;
   for (uint32_t frame = 0; frame < 200; ++frame) {
     for (const MarkerId id : {MarkerId{kSeed + 1, frame}, MarkerId{kSeed, frame + 3}}) {
-      match_count += locate_marker(audio, int64_t{frame} * kFrameSamples, 0, id) ? 1 : 0;
+      const auto match = locate_marker(audio, int64_t{frame} * kFrameSamples, 0, id);
+      match_count += match ? 1 : 0;
+      if (match && std::abs(match->offset_samples) > 48) {
+        EXPECT_TRUE(may_be_noise(*match));
+      }
     }
   }
   EXPECT_LE(match_count, 20);
@@ -125,7 +135,7 @@ TEST(Markers, ShowTheDriftOfA500PpmResampler) {
     const std::vector<float> audio = resample_audio(render_voice(kSeed, seat, 1, 0, 200), 1.0005);
     for (uint32_t frame = 0; frame < 195; frame += 5) {
       const int64_t position = int64_t{frame} * kFrameSamples;
-      EXPECT_NEAR(locate_marker(audio, position, seat, {kSeed, frame}).value_or(1e9),
+      EXPECT_NEAR(find_offset(audio, position, seat, {kSeed, frame}).value_or(1e9),
                   static_cast<double>(position) * 0.0005, 2);
     }
   }
@@ -149,7 +159,7 @@ TEST_P(MixedMarkers, SurviveTwoOpusPassesInALossyMixOfEight) {
       const auto own_mix = std::span(heard[seat].samples).subspan(index).first<kFrameSamples>();
       EXPECT_LT(BandSpectrum(own_mix, seat).get_level(), kAudibleLevel);
       if (!voice.is_voiced(frame) || (other.mixed_masks[frame] >> seat & 1) == 0) continue;
-      const auto offset = locate_marker(other.samples, index, seat, {kSeed + seat, frame});
+      const auto offset = find_offset(other.samples, index, seat, {kSeed + seat, frame});
       EXPECT_NEAR(offset.value_or(1e9), 0, 24) << "seat " << seat << ", frame " << frame;
     }
   }
@@ -169,8 +179,8 @@ class ResampledMarkers : public testing::TestWithParam<double> {
     for (uint32_t frame = 5; frame < kFrameCount; ++frame) {
       if (!voice.is_voiced(frame)) continue;
       const double position = frame * kFrameSamples + engine_->get_delay_samples();
-      offsets.push_back(locate_marker(samples_, std::llround(position / GetParam()) - delay_samples,
-                                      kSeatIndex, {kSeed + kSeatIndex, frame}, assumed_rate));
+      offsets.push_back(find_offset(samples_, std::llround(position / GetParam()) - delay_samples,
+                                    kSeatIndex, {kSeed + kSeatIndex, frame}, assumed_rate));
     }
     return offsets;
   }

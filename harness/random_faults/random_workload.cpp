@@ -194,6 +194,8 @@ class Generator {
       } else if (count == 1 && !has_lost_data && draw_bernoulli(0.2)) {
         if (at_s >= verified_s) return add_fault(at_s, action, target, std::nullopt);
         // A restarted store waits for this one, until an operator repairs or replaces it.
+        // A fault that outlasted the sealing period would be permanent, and no take would be read.
+        text_.insert(0, fmt::format("sealing_period_s = {}\n", kOperatorDelayS + 30));
         return add_fault(at_s, action == "kill" ? "wipe" : action, target, kOperatorDelayS);
       }
       const double duration_s = draw_duration(10);

@@ -99,6 +99,16 @@ TEST(SlowRandomFaultsTest, StoreOutagesLoseNoFrame) {
   }
 }
 
+TEST(SlowRandomFaultsTest, TakesAreReadAfterAGroupHasWaitedForAStore) {
+  // All stores restart, and one is then silent for longer than the default sealing period.
+  EXPECT_EQ(SeedBatch(1).add_run(0, workload::parse_workload(generate_workload(71001981))), "");
+}
+
+TEST(SlowRandomFaultsTest, TakesWaitForSingersWhoReturnJustAfterTheStores) {
+  const std::string text = generate_workload(92005, StoreFaults::kLongOutages);
+  EXPECT_EQ(SeedBatch(1).add_run(0, workload::parse_workload(text)), "");
+}
+
 TEST(SimulatedRunTest, SameSeedGivesTheSameHistory) {
   const auto workload = workload::parse_workload(generate_workload(1));
   const auto encode_run = [&] {

@@ -182,8 +182,18 @@ std::string SeedBatch::add_run(size_t run_index, const Result<workload::Workload
 std::string SeedBatch::find_pooled_failures() {
   const std::lock_guard lock(mutex_);
   std::string failures;
-  for (const Summary& pool : pools_) failures += judge_pool(pool);
-  for (const Summary& pool : steady_pools_) failures += judge_pool(pool);
+  for (const std::vector<Summary>* pools : {&pools_, &steady_pools_}) {
+    const auto get_first_run_index = [&](size_t pool_index) {
+      return (pool_index * run_count_ + pools->size() - 1) / pools->size();
+    };
+    for (size_t index = 0; index < pools->size(); ++index) {
+      const std::string pool_failures = judge_pool((*pools)[index]);
+      if (pool_failures.empty()) continue;
+      failures += fmt::format("  {} rooms of the runs with index {} to {}:\n{}",
+                              pools == &pools_ ? "all" : "the steady", get_first_run_index(index),
+                              get_first_run_index(index + 1) - 1, pool_failures);
+    }
+  }
   return failures;
 }
 

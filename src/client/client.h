@@ -51,8 +51,8 @@ class Client final : private session::SessionObserver {
   void on_clock_sample(const session::ClockSample& sample) override;
   void on_mix_frame(const session::MixFrame& frame) override;
   void on_seat_levels(const std::array<uint8_t, kMaxSeats>& levels) override;
-  void on_frame_sending(Tick tick, uint32_t mixer_id) override {
-    observer_.on_frame_sending(tick, mixer_id);
+  void on_frame_sending(Tick tick, uint32_t mixer_id, bool is_alarmed) override {
+    observer_.on_frame_sending(tick, mixer_id, is_alarmed);
   }
   void on_frame_saved(Stamp stamp) override { observer_.on_frame_saved(stamp); }
   void on_frame_abandoned(Stamp stamp) override { observer_.on_frame_abandoned(stamp); }

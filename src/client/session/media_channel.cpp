@@ -500,7 +500,7 @@ void MediaChannel::send_packet(Time now, MixerLink& link, const PacketContent& c
   }
   for (const auto& frame : std::span(packet.frames).first(packet.frame_count)) {
     if (!protocol::is_declaration(frame.stamp))
-      observer_.on_frame_sending(frame.tick, link.get_mixer_id());
+      observer_.on_frame_sending(frame.tick, link.get_mixer_id(), alarm_time_.has_value());
   }
   const size_t byte_count = link.send_uplink(now, packet);
   traffic_.record_sent_datagram(now, byte_count);

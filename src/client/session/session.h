@@ -116,7 +116,7 @@ class SessionObserver : public spool::FrameObserver {
   /// About every second tick: by seat, each member's level in dB below full scale, up to 127.
   virtual void on_seat_levels(const std::array<uint8_t, kMaxSeats>& /*levels*/) {}
   /// Called just before each datagram that carries the frame of `tick` is sent.
-  virtual void on_frame_sending(Tick /*tick*/, uint32_t /*mixer_id*/) {}
+  virtual void on_frame_sending(Tick /*tick*/, uint32_t /*mixer_id*/, bool /*is_alarmed*/) {}
   /// Follows the last on_frame_saved(). Success if the member left or the room closed; an error if
   /// refused, removed or replaced, if the leave failed, or if the spool has given up a frame.
   virtual void on_ended(const Status& /*status*/) {}
