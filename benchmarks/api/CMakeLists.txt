@@ -3,9 +3,10 @@ target_compile_definitions(cuckoo_benchmark_cluster PUBLIC CUCKOO_PROGRAM="$<TAR
 target_link_libraries(cuckoo_benchmark_cluster PUBLIC cuckoo_api_client cuckoo_local_cluster)
 
 add_executable(control_plane_benchmark
-  control_plane_benchmark.cpp control_plane_observer.cpp room_churn.cpp)
-target_link_libraries(control_plane_benchmark PRIVATE cuckoo_benchmark_cluster)
+  control_plane_benchmark.cpp control_plane_observer.cpp phase.cpp room_churn.cpp take_settlement.cpp)
+target_link_libraries(control_plane_benchmark PRIVATE CLI11::CLI11 cuckoo_benchmark_cluster cuckoo_session)
 add_executable(api_benchmark api_benchmark.cpp stub_mixers.cpp)
 target_link_libraries(api_benchmark PRIVATE cuckoo_audio cuckoo_benchmark_cluster cuckoo_store_client)
 target_compile_definitions(
   api_benchmark PRIVATE CONSOLE_BENCHMARK="${CMAKE_CURRENT_SOURCE_DIR}/console_benchmark.js")
+add_dependencies(control_plane_benchmark cuckoo)

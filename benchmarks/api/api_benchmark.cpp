@@ -111,7 +111,7 @@ class TakeRecorder {
 class ApiBenchmark {
  public:
   explicit ApiBenchmark(const std::filesystem::path& directory)
-      : directory_(directory), cluster_(directory, 3, 6000) {}
+      : directory_(directory), cluster_({.data_directory = directory, .seat_count = 6000}) {}
 
   size_t time_room_commands() {
     for (int repeat = 0; repeat < kRepeatCount; ++repeat) {

@@ -17,6 +17,10 @@ T get_or_throw(Result<T> result) {
   return std::move(*result);
 }
 
+/// As a session waits after a transient error, and as Retry-After asks after a refusal. Empty for a
+/// permanent error.
+std::optional<Duration> get_retry_delay(ErrorCode code);
+
 /// Clients of a cluster's API and of its etcd, on one event loop.
 struct ClusterClients {
   void connect_clients(const config::ClientConfig& api, const config::NodeConfig& node);
@@ -31,14 +35,32 @@ struct ClusterClients {
   std::unique_ptr<etcd::Client> etcd_client;
 };
 
+struct BenchmarkClusterOptions {
+  std::filesystem::path data_directory;
+  size_t mixer_count = 3;
+  /// The mixers admit this many seats, whatever their speed.
+  uint32_t seat_count = 0;
+  /// The mixers share this many of the allowed cores, and the other processes share the rest.
+  /// 0: one per mix thread, up to two thirds of them.
+  size_t mixer_core_count = 0;
+  size_t mixer_thread_count = 1;
+  /// 0: any free ports.
+  uint16_t base_port = 0;
+};
+
 /// Real etcd, coordinator, mixer and store processes, and clients of them.
 struct BenchmarkCluster : ClusterClients {
-  /// Returns once the cluster is ready. The mixers admit `seat_count` seats, whatever their speed,
-  /// and keep members who send no packets.
-  BenchmarkCluster(const std::filesystem::path& data_directory, size_t mixer_count,
-                   uint32_t seat_count);
+  /// Returns once the cluster is ready. The mixers keep members who send no packets.
+  explicit BenchmarkCluster(const BenchmarkClusterOptions& options);
+
+  /// Kills the leader, or else a follower, without warning. Returns its id.
+  std::string kill_etcd_member(bool is_leader);
+  void restart_etcd_members();
 
   local_cluster::LocalCluster processes;
+  std::vector<std::string> etcd_metrics_origins;
+  /// Those without a mixer, if there are any.
+  std::vector<int> other_cores;
 };
 
 /// Latencies and failures, by operation. Thread-safe.
@@ -57,6 +79,8 @@ class LatencyTable {
   void add_sample(const std::string& operation, Duration latency, const Status& status = {});
   /// Prints the samples since the last call, and returns the number of failures among them.
   size_t print_and_reset(const std::string& title);
+  /// Prints together what print_and_reset() has printed since the last call.
+  void print_totals(const std::string& title);
 
  private:
   struct Row {
@@ -65,8 +89,14 @@ class LatencyTable {
     std::string last_error;
   };
 
+  /// Returns the number of failures.
+  static size_t print_rows(const std::string& title, Duration elapsed,
+                           std::map<std::string, Row>& rows);
+
   const Scheduler& scheduler_;
   Time start_time_ = scheduler_.now();
+  Time totals_start_time_ = start_time_;
+  std::map<std::string, Row> total_rows_;
   std::mutex mutex_;
   std::map<std::string, Row> rows_;
 };

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "benchmarks/api/benchmark_cluster.h"
+#include "benchmarks/api/take_tracker.h"
 
 namespace cuckoo::benchmarks {
 
@@ -8,25 +8,32 @@ namespace cuckoo::benchmarks {
 /// the cluster's size and resource use.
 class ControlPlaneObserver {
  public:
-  /// `processes` are those of the cluster that run on this machine.
-  ControlPlaneObserver(ClusterClients& clients, LatencyTable& latencies,
-                       std::vector<local_cluster::ManagedProcess*> processes);
+  /// Cumulative counts at one time.
+  struct Sample {
+    Time time;
+    uint64_t finished_take_count = 0;
+    /// By role, summed over its processes.
+    std::map<std::string, platform::ProcessUsage> usages;
+    /// By metrics origin, for the etcd members that answered.
+    std::map<std::string, std::map<std::string, double>> etcd_metrics;
+  };
 
-  /// Rates cover the time since the last call.
-  void print_report();
+  /// `cluster` is null if the processes are not children of this one.
+  ControlPlaneObserver(ClusterClients& clients, LatencyTable& latencies, TakeTracker& takes,
+                       BenchmarkCluster* cluster);
+
+  Sample take_sample();
+  /// Rates cover the time between the samples.
+  void print_report(const Sample& first, const Sample& last);
 
  private:
   Detached follow_events();
   Detached poll_console_routes();
-  Result<etcd::wire::StatusResponse> read_etcd_status();
-  void print_process_usage(double elapsed_s);
 
   ClusterClients& clients_;
   LatencyTable& latencies_;
-  std::vector<local_cluster::ManagedProcess*> processes_;
-  Time last_time_ = clients_.loop.now();
-  int64_t last_revision_ = 0;
-  std::map<std::string, platform::ProcessUsage> last_usages_;
+  TakeTracker& takes_;
+  BenchmarkCluster* cluster_;
   api::ClusterStatus status_;
   uint64_t finished_take_count_ = 0;
 };
