@@ -1084,7 +1084,7 @@ components:
       properties:
         type: {$ref: "#/components/schemas/EventType"}
         room_id: {$ref: "#/components/schemas/Id"}
-        sequence: {type: integer, description: The room's sequence after the event. 0 in take_revised.}
+        sequence: {type: integer, description: The room's sequence after the event. 0 in take_revised and history_unverified.}
         revision: {type: integer, description: "The take's new one, in take_revised."}
         take_id: {type: string}
         command: {$ref: "#/components/schemas/Command"}
@@ -1092,7 +1092,7 @@ components:
       type: string
       enum: [room_created, room_closed, room_moved, song_changed, playback_resumed, playback_paused,
              position_changed, member_joined, member_left, member_removed, member_changed,
-             take_started, take_stopped, take_finished, take_revised]
+             take_started, take_stopped, take_finished, take_revised, history_unverified]
     Take:
       type: object
       required: [take_id, state, frame_count, revision, manifest_revision, is_complete, stems]

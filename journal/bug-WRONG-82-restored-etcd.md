@@ -96,3 +96,12 @@ until each live room of the backup has had a command or has closed. It stays, be
 The product reports neither, and evidence does exist for this kind of restore. Each revision takes a raft entry, and the restore resets the raft index: `endpoint status` showed revision 55 with
 index 88 before it, and with index 4 after it. A baseline of index minus revision in the cluster's record would catch such a restore of any age, without a store. It was not built: the call is per member and
 not linearizable, so the baseline needs slack, and a false alarm ends every room. A copy of a member's directory has no such evidence. There, the stores could record etcd's revision when they stop, and before an erasure is answered.
+
+**Final outcome.** [etcd-periods.md](etcd-periods.md) has the design.
+
+| Case | Outcome | Test |
+|---|---|---|
+| `etcdctl snapshot restore` that no store can notice | Fixed: the Raft index shows it | `UnwitnessedRestoreTest.SnapshotIsNoticedWithoutAStore`, `test_restored_etcd.py` |
+| A backup from just before an erasure | Fixed: the stores record a later revision before the answer | `RestoredEtcdTest.BackupFromJustBeforeAnErasureIsNoticed` |
+| A cut-off primary commits on the backup | Fixed: it first asks two stores | `RestoredRecordTest.CutOffPrimaryCommitsNoCommandOnABackup` |
+| A copied directory that no store can notice | A limit, reported by the event `history_unverified` | `UnwitnessedRestoreTest.CopiedDirectoryIsReportedToEveryCursor`, `test_restored_etcd.py` |

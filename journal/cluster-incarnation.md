@@ -43,6 +43,4 @@ The corrected model has 2.9 million states, and each of seven planted faults fai
 
 ## The limit
 
-A store records what it has seen twice a second, and reports once a second. If a backup is from the last two seconds before every node stopped, or from a time
-after which no store that now runs reached etcd, then no running process and no disk differs from a run in which etcd stopped at the backup. The commands in
-between are lost unnoticed, unless one began a take that reached the stores. Only the operator knows of such a restore, and the runbook says to run `cuckoo cluster recover --force` after every one.
+A store records what it has seen twice a second, and reports once a second. A backup from after that passes the stores' checks. [etcd-periods.md](etcd-periods.md) covers those backups.

@@ -347,7 +347,7 @@ class ApiBenchmark {
   platform::TlsTransport transport_{cluster_.loop, platform::create_tcp_connector(cluster_.loop),
                                     load_cluster_secret(cluster_)};
   etcd::EtcdStore etcd_{*cluster_.etcd_client};
-  cluster::EtcdGuard etcd_guard_{cluster_.loop, cluster_.random, etcd_};
+  cluster::EtcdGuard etcd_guard_{cluster_.loop, cluster_.random, etcd_, *cluster_.etcd_client};
   Environment environment_{cluster_.loop, cluster_.random, transport_, etcd_guard_, etcd_guard_};
   TakeRecorder recorder_{environment_};
   StubMixers stub_mixers_{

@@ -151,6 +151,7 @@ template <typename T>
 cluster::MemberSelector::Sender<T> EtcdClient::make_sender(
     bool is_write, std::function<Result<T>(KeySpace&, Time)> apply) {
   return [this, is_write, apply = std::move(apply)](size_t member_index, Duration timeout) {
+    open_connections(member_index);
     Process& member = etcd_.get_member(member_index);
     return etcd_.network_.call<T>(
         process_, &member, timeout, [&etcd = etcd_, &member, is_write, apply, seed = random_()] {
@@ -174,12 +175,40 @@ EtcdClient::EtcdClient(Etcd& etcd, Process& process)
       selector_(process, etcd.members_.size(), random_.draw_index(etcd.members_.size()),
                 make_sender<Unit>(false, [](KeySpace&, Time) { return Status(); })) {}
 
+void EtcdClient::open_connections(size_t target_index) {
+  const uint64_t number = last_connection_number_ + 1;
+  for (size_t index = 0; index < connections_.size(); ++index) {
+    const Process& member = etcd_.get_member(index);
+    if (connections_[index].member == &member || !member.is_alive()) continue;
+    if (index != target_index && !etcd_.are_connected(process_, member)) continue;
+    connections_[index] = {&member, number};
+    last_connection_number_ = number;
+  }
+}
+
+std::vector<Future<Status>> EtcdClient::probe_connections(uint64_t max_number, Duration timeout) {
+  const auto send_probe = make_sender<Unit>(false, [](KeySpace&, Time) { return Status(); });
+  std::vector<Future<Status>> probes;
+  for (size_t index = 0; index < connections_.size(); ++index) {
+    const auto [member, number] = connections_[index];
+    if (member != nullptr && member->is_alive() && number <= max_number)
+      probes.push_back(send_probe(index, timeout));
+  }
+  return probes;
+}
+
 template <typename T>
 Future<Result<T>> EtcdClient::send_request(bool is_write,
                                            std::function<Result<T>(KeySpace&, Time)> apply) {
   using enum cluster::MemberSelector::Idempotency;
   return selector_.call<T>(make_sender(is_write, std::move(apply)),
                            is_write ? kAtMostOnce : kIdempotent);
+}
+
+Future<Result<EtcdClient::MemberStatus>> EtcdClient::read_member_status() {
+  return send_request<MemberStatus>(false, [](KeySpace& keys, Time) {
+    return MemberStatus{keys.get_revision(), keys.get_log_index()};
+  });
 }
 
 Future<Result<cluster::KeyValue>> EtcdClient::get(std::string key) {

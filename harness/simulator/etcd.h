@@ -2,6 +2,7 @@
 
 #include <optional>
 
+#include "cluster/etcd_continuity.h"
 #include "cluster/member_selector.h"
 #include "harness/simulator/key_space.h"
 #include "harness/simulator/network.h"
@@ -75,8 +76,9 @@ class Etcd {
   std::vector<std::weak_ptr<Watch>> watches_;
 };
 
-/// One process's connection to etcd.
-class EtcdClient final : public cluster::KeyValueStore {
+/// One process's connections to etcd. It connects to every member that it can reach, and a
+/// connection lasts as long as the member's process.
+class EtcdClient final : public cluster::KeyValueStore, public cluster::EtcdConnections {
  public:
   EtcdClient(Etcd& etcd, Process& process);
 
@@ -89,7 +91,20 @@ class EtcdClient final : public cluster::KeyValueStore {
   Future<Error> watch(std::string prefix, cluster::Revision after_revision,
                       WatchHandler handler) override;
 
+  [[nodiscard]] uint64_t get_last_connection_number() const override {
+    return last_connection_number_;
+  }
+  std::vector<Future<Status>> probe_connections(uint64_t max_number, Duration timeout) override;
+  Future<Result<MemberStatus>> read_member_status() override;
+
  private:
+  struct Connection {
+    const Process* member = nullptr;
+    uint64_t number = 0;
+  };
+
+  /// Connections that open at one instant lead to one etcd, and share a number.
+  void open_connections(size_t target_index);
   template <typename T>
   Future<Result<T>> send_request(bool is_write, std::function<Result<T>(KeySpace&, Time)> apply);
   template <typename T>
@@ -100,6 +115,9 @@ class EtcdClient final : public cluster::KeyValueStore {
   Etcd& etcd_;
   Process& process_;
   SeededRandom random_;
+  /// By member index.
+  std::vector<Connection> connections_{etcd_.members_.size()};
+  uint64_t last_connection_number_ = 0;
   cluster::MemberSelector selector_;
 };
 

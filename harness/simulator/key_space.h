@@ -11,6 +11,9 @@ namespace cuckoo::simulator {
 class KeySpace {
  public:
   [[nodiscard]] cluster::Revision get_revision() const { return revision_; }
+  [[nodiscard]] uint64_t get_log_index() const { return revision_ - log_start_revision_; }
+  /// Makes this copy a restored snapshot. Otherwise it is like a copy of the members' directories.
+  void reset_log_index() { log_start_revision_ = revision_; }
   [[nodiscard]] cluster::KeyValue get_entry(const std::string& key) const;
   [[nodiscard]] Result<cluster::RangePage> get_range(const cluster::RangeRequest& request) const;
   /// Fails with kNotFound if changes after `after_revision` have been compacted.
@@ -51,6 +54,7 @@ class KeySpace {
   std::map<cluster::LeaseId, Lease> leases_;
   cluster::Revision revision_ = 1;
   cluster::Revision compacted_revision_ = 0;
+  cluster::Revision log_start_revision_ = 0;
   cluster::LeaseId lease_count_ = 0;
 };
 

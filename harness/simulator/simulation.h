@@ -32,7 +32,7 @@ struct Node {
         transport(simulation.network, process),
         etcd_client(simulation.etcd, process),
         guard_random(simulation.world.create_random_stream("etcd guard " + process.get_host())),
-        key_value_store(process, guard_random, etcd_client) {}
+        key_value_store(process, guard_random, etcd_client, etcd_client) {}
   ~Node() { process.kill(); }
   Node(const Node&) = delete;
   Node& operator=(const Node&) = delete;

@@ -27,15 +27,18 @@ Error make_replacement_error() { return {ErrorCode::kUnavailable, "etcd has been
 
 }  // namespace
 
-EtcdGuard::EtcdGuard(Scheduler& scheduler, Random& random, KeyValueStore& etcd)
-    : scheduler_(scheduler), random_(random), etcd_(etcd) {
+EtcdGuard::EtcdGuard(Scheduler& scheduler, Random& random, KeyValueStore& etcd,
+                     EtcdConnections& connections)
+    : scheduler_(scheduler), random_(random), etcd_(etcd), continuity_(scheduler, connections) {
   poll_record();
   watch_record();
 }
 
 Detached EtcdGuard::poll_record() {
   for (;;) {
-    if (!is_usable()) std::ignore = co_await verify_etcd();
+    // Probes the older connections while they are still open.
+    co_await continuity_.await_period();
+    if (!is_usable() || !continuity_.get_start_revision()) std::ignore = co_await verify_etcd();
     co_await scheduler_.sleep_for(kRecordPollInterval);
   }
 }
@@ -74,6 +77,14 @@ Future<Status> EtcdGuard::verify_etcd(pb::EtcdWitness other_witness) {
   for (const Promise<Status>& waiter : std::exchange(check_waiters_, {}))
     waiter.resolve(is_usable() ? Status() : status);
   co_return status;
+}
+
+Future<Status> EtcdGuard::verify_continuity(Revision revision) {
+  const Status status = co_await verify_etcd();
+  if (!status) co_return status;
+  co_await continuity_.await_period();
+  if (continuity_.get_start_revision().value_or(revision) < revision) co_return Status();
+  co_return Error{ErrorCode::kConflict, "the node has connected to etcd since that revision"};
 }
 
 Future<Result<KeyValue>> EtcdGuard::read_record() {
@@ -121,8 +132,10 @@ Future<Status> EtcdGuard::run_check(pb::EtcdWitness other_witness) {
   const uint64_t check_number = ++started_check_count_;
   // A read need only have what was seen before it began.
   const std::array witnesses{witness_, other_witness};
+  const uint64_t continuity_period = continuity_.get_period();
   Result<KeyValue> entry = co_await read_record();
   if (!entry) co_return Error{ErrorCode::kUnavailable, entry.error().message};
+  continuity_.record_revision(continuity_period, entry->read_revision);
   pb::ClusterRecord record = parse_cluster_record(*entry);
   std::string loss;
   for (const pb::EtcdWitness& witness : witnesses) {
@@ -199,7 +212,9 @@ void EtcdGuard::accept_record(const pb::ClusterRecord& record, const KeyValue& e
   incarnation_condition_ = {get_incarnation_key(record.incarnation_id()), entry.revision};
   if (!std::exchange(refusal_reason_, "").empty() || (is_new && had_incarnation))
     log_info("etcd has incarnation {} of cluster {:016x}", get_incarnation(), get_cluster_id());
-  if (is_new && had_incarnation) end_calls();
+  if (!is_new || !had_incarnation) return;
+  continuity_.start_period();
+  end_calls();
 }
 
 Status EtcdGuard::refuse_calls(std::string reason) {

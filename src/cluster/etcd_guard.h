@@ -6,7 +6,7 @@
 #include "base/random.h"
 #include "base/scheduler.h"
 #include "cluster/cluster_record.pb.h"
-#include "cluster/key_value_store.h"
+#include "cluster/etcd_continuity.h"
 
 namespace cuckoo::cluster {
 
@@ -25,7 +25,8 @@ class EtcdGuard final : public KeyValueStore {
   };
 
   /// Starts at once. Calls wait for the first check of etcd.
-  EtcdGuard(Scheduler& scheduler, Random& random, KeyValueStore& etcd);
+  EtcdGuard(Scheduler& scheduler, Random& random, KeyValueStore& etcd,
+            EtcdConnections& connections);
 
   Future<Result<KeyValue>> get(std::string key) override;
   Future<Result<RangePage>> get_range(RangeRequest request) override;
@@ -39,6 +40,10 @@ class EtcdGuard final : public KeyValueStore {
   /// Reads the cluster's record, and succeeds if etcd can be used. etcd must also have all that
   /// `other_witness`, which is another node's, had seen before this call.
   Future<Status> verify_etcd(pb::EtcdWitness other_witness = {});
+  /// Succeeds if etcd can be used, and cannot have been restored since it wrote `revision`.
+  Future<Status> verify_continuity(Revision revision);
+  /// A new incarnation starts a period too.
+  EtcdContinuity& get_continuity() { return continuity_; }
   /// Stops the whole cluster's use of etcd, which lacks data that it had confirmed.
   void require_recovery(std::string reason);
   /// Makes `transaction` fail with kConflict in any other incarnation. commit() does so itself.
@@ -95,6 +100,7 @@ class EtcdGuard final : public KeyValueStore {
   Scheduler& scheduler_;
   Random& random_;
   KeyValueStore& etcd_;
+  EtcdContinuity continuity_;
   pb::EtcdWitness witness_;
   Transaction::Condition incarnation_condition_;
   /// Outlasts the evidence, because later writes can raise a backup's revision.

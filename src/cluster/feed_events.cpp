@@ -120,6 +120,13 @@ void add_room_deletion_events(Revision stored_revision, const pb::RoomRecord& st
   add_batch(format_room_id(room_id), stored_revision, translator.release_batch(), transaction);
 }
 
+void add_unverified_history_event(uint64_t id, Transaction& transaction) {
+  pb::EventBatch batch;
+  batch.add_events()->set_type(api::EVENT_HISTORY_UNVERIFIED);
+  // split_prefix() requires a name that starts like a room id.
+  add_batch(fmt::format("{:016x}-history", id), 0, std::move(batch), transaction);
+}
+
 Future<Status> add_revision_event(KeyValueStore& store, TakeId take_id, uint32_t revision,
                                   Transaction& transaction) {
   const std::string key = get_revision_key(take_id, revision);

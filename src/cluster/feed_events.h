@@ -29,6 +29,9 @@ void add_room_events(Revision stored_revision, FeedPosition stored_position,
 void add_room_deletion_events(Revision stored_revision, const pb::RoomRecord& stored_record,
                               Transaction& transaction);
 
+/// Adds the event `history_unverified`. `id` must be random, because a cursor names it.
+void add_unverified_history_event(uint64_t id, Transaction& transaction);
+
 /// If the key of the take's `revision` exists, adds its deletion and the event `take_revised`.
 /// `transaction` must outlive the call.
 Future<Status> add_revision_event(KeyValueStore& store, TakeId take_id, uint32_t revision,

@@ -17,6 +17,8 @@ inline const std::string kFormerKeyPrefix = "/cuckoo/v1/";
 inline const std::string kClusterKey = kKeyPrefix + "cluster";
 /// An empty value by incarnation id. Every write is conditional on its node's.
 inline const std::string kIncarnationPrefix = kKeyPrefix + "incarnations/";
+/// pb::EtcdAttestation.
+inline const std::string kAttestationKey = kKeyPrefix + "attestation";
 /// pb::PlacementMap.
 inline const std::string kPlacementKey = kKeyPrefix + "store_placement";
 /// pb::NodeRecord by node id.

@@ -3,6 +3,7 @@
 #include "base/log.h"
 #include "base/text.h"
 #include "cluster/aligned_delay.h"
+#include "cluster/etcd_attestation.h"
 #include "cluster/keys.h"
 #include "cluster/member_selector.h"
 #include "cluster/node_directory.pb.h"
@@ -41,6 +42,7 @@ NodeDirectory::NodeDirectory(Environment environment, pb::NodeRecord self)
     ping.set_incarnation(self_.incarnation());
     return make_ready_future(Result(ping));
   });
+  serve_continuity_requests(environment_);
   maintain_registration();
 }
 

@@ -1,6 +1,7 @@
 #include "coordinator/coordinator.h"
 
 #include "cluster/commit_relay.h"
+#include "cluster/etcd_attestation.h"
 #include "cluster/keys.h"
 #include "cluster/relay.h"
 #include "coordinator/downloads/download_api.h"
@@ -26,7 +27,7 @@ class CoordinatorService final : public Coordinator {
       : scheduler_(environment.scheduler),
         directory_(directory),
         store_(store::create_store_client(environment)),
-        confirmation_(environment, directory, *store_),
+        confirmation_(environment, [this, environment] { return ask_witnesses(environment); }),
         authenticator_(environment.scheduler, options),
         feed_(environment, directory),
         barrier_(environment, cluster::kRoomBarrierKey),
@@ -68,7 +69,8 @@ class CoordinatorService final : public Coordinator {
       return forward_request(indexers_, request);
     });
     serve_forwarded_requests(indexers_, std::bind_front(&CoordinatorService::handle_request, this));
-    cluster::serve_relayed_commits(environment, directory);
+    cluster::serve_relayed_commits(confirmation_.get_environment(), directory);
+    cluster::renew_attestation(confirmation_, directory.get_self().rpc_address());
   }
 
   Future<http::Response> handle_request(http::Request request) override {
@@ -115,6 +117,12 @@ class CoordinatorService final : public Coordinator {
   }
 
  private:
+  Future<Status> ask_witnesses(Environment environment) {
+    const Status status = co_await store_->confirm_etcd();
+    if (!status) co_return status;
+    co_return co_await cluster::account_for_history(environment, directory_.get_self());
+  }
+
   [[nodiscard]] bool is_overloaded() const {
     return limiter_.is_overloaded() || room_router_.is_overloaded();
   }
@@ -139,7 +147,7 @@ class CoordinatorService final : public Coordinator {
   RequestLimiter limiter_{scheduler_, kMaxRequestsPerLoopIteration};
   cluster::NodeDirectory& directory_;
   std::unique_ptr<store::StoreClient> store_;
-  EtcdConfirmation confirmation_;
+  cluster::EtcdConfirmation confirmation_;
   Authenticator authenticator_;
   EventFeed feed_;
   IndexBarrier barrier_;

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "base/log.h"
+#include "cluster/etcd_confirmation.h"
 #include "mixer/admission/seat_price.h"
 #include "mixer/link_exchange.h"
 #include "mixer/mixer_metrics.h"
@@ -29,10 +30,15 @@ class MixerNode final : public Mixer, private store::CaptureAuthority {
         options_(std::move(options)),
         take_writer_(options_.create_take_writer(
             environment, [this](auto receipts) { confirm_saved(receipts); })),
+        // Every store is as good a witness as any, so each attempt asks those of a random room. The
+        // first period needs none: only confirmed nodes pass on an existing room.
+        confirmation_(
+            environment, [this] { return take_writer_->confirm_etcd(environment_.random()); }, 0),
         peers_(environment, directory, options_.threads.size() * options_.thread_seat_limit),
         planner_(peers_, environment.random, options_.threads.size(),
                  static_cast<int>(options_.thread_seat_limit)),
-        context_{environment, directory, options_, *take_writer_, peers_, planner_},
+        context_{
+            confirmation_.get_environment(), directory, options_, *take_writer_, peers_, planner_},
         counters_(options_.threads.size()),
         quarantine_end_times_(options_.threads.size(), Time::min()) {
     std::ranges::generate(context_.cookie_key, std::ref(environment.random));
@@ -356,6 +362,7 @@ class MixerNode final : public Mixer, private store::CaptureAuthority {
   Environment environment_;
   const MixerOptions options_;
   const std::unique_ptr<store::TakeWriter> take_writer_;
+  cluster::EtcdConfirmation confirmation_;
   PeerSet peers_;
   CapacityPlanner planner_;
   MixerContext context_;

@@ -170,6 +170,12 @@ def get_event_key(event):
     )
 
 
+# history_unverified belongs to no room, and two of them cannot be told apart.
+for call in by_kind["feed"]:
+    if call["status"] == 200:
+        events = call["response"]["events"]
+        events[:] = [event for event in events if event["type"] != "history_unverified"]
+
 feeds, first_seen = {}, {}
 for reader, calls in group_by(by_kind["feed"], "reader").items():
     feeds[reader] = []

@@ -1,3 +1,4 @@
+#include "cluster/keys.h"
 #include "mixer/commands/command_rules.h"
 #include "mixer/commands/room_record.h"
 #include "mixer/failover/peer_rpc.pb.h"
@@ -436,6 +437,33 @@ TEST_P(RestoredRecordTest, CutOffPrimaryLiftsNoFenceOfAMuteThatTheBackupLacks) {
   // Uploads are checked against this window.
   EXPECT_EQ(manifest->description().participants(0).windows(0).end_tick(),
             mute->tick() + kMuteDelayTicks);
+}
+
+TEST_P(RestoredRecordTest, CutOffPrimaryCommitsNoCommandOnABackup) {
+  const std::string primary_id = get_mixer_id(0);
+  const HostSet standby_ids = {get_mixer_id(1), get_mixer_id(2)};
+  add_partition({primary_id});
+  const auto backup = cluster.simulation.etcd.get_key_space();
+  cluster.run_for(3s);
+  ASSERT_TRUE(cluster.apply_command(kRoom, make_mute()));
+  cluster.run_for(3s);
+  cluster.simulation.etcd.kill_all_members();
+  cluster.simulation.etcd.get_key_space() = backup;
+  heal_partitions();
+  add_cut(standby_ids, etcd_hosts);
+  add_cut({"backend", "client", "store-0", "store-1", "store-2"}, etcd_hosts);
+  add_cut({primary_id}, standby_ids);
+  if (!GetParam()) add_cut({primary_id}, {"store-0", "store-1", "store-2"});
+  cluster.simulation.etcd.restart_all_members();
+  for (int attempt = 0; attempt < 10; ++attempt) {
+    pb::Command command = make_mute("bo");
+    command.set_kind(pb::COMMAND_SET_READY);
+    EXPECT_FALSE(stores.wait_for(send_once(primary_id, command)));
+    cluster.run_for(1s);
+  }
+  const std::string key = cuckoo::cluster::get_room_key(kRoom);
+  EXPECT_EQ(cluster.simulation.etcd.get_key_space().get_entry(key).revision,
+            backup.get_entry(key).revision);
 }
 
 INSTANTIATE_TEST_SUITE_P(WithAndWithoutOtherNodes, RestoredRecordTest, testing::Bool());

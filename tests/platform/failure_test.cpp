@@ -116,7 +116,7 @@ TEST(RealProcessEtcdTest, NodesStayListedAndReadsCurrentAcrossAPauseOfTheLeader)
   SecureRandom random;
   platform::TlsTransport transport(etcd.loop, platform::create_tcp_connector(etcd.loop), {{1}});
   ASSERT_TRUE(local_cluster::initialize_cluster(etcd.cluster.create_node_config()));
-  cluster::EtcdGuard guard(etcd.loop, random, etcd.store);
+  cluster::EtcdGuard guard(etcd.loop, random, etcd.store, etcd.client);
   std::deque<cluster::NodeDirectory> directories;
   while (directories.size() < 9) {
     pb::NodeRecord record;
@@ -395,7 +395,7 @@ TEST(RealProcessEtcdWatchTest, ReplayingMirrorAdvancesWithoutAChangeOfItsKeys) {
   simulator::Simulation simulation;
   simulator::Node node(simulation, "host-0");
   ASSERT_TRUE(local_cluster::initialize_cluster(etcd.cluster.create_node_config()));
-  cluster::EtcdGuard guard(etcd.loop, node.random, etcd.store);
+  cluster::EtcdGuard guard(etcd.loop, node.random, etcd.store, etcd.client);
   const cluster::PrefixMirror mirror(
       {etcd.loop, node.random, node.transport, guard, guard}, "a", [](const auto&) {},
       cluster::PrefixMirror::Resumption::kReplay);

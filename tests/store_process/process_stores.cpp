@@ -38,7 +38,7 @@ ProcessStores::ProcessStores(const std::filesystem::path& directory)
                      std::vector{protocol::compute_sha256(as_byte_span(secrets[0]))});
   etcd_client_.emplace(loop_, connector, require_success(create_etcd_tls_context(config)),
                        config.etcd_endpoints);
-  etcd_guard_.emplace(loop_, random_, etcd_store_.emplace(*etcd_client_));
+  etcd_guard_.emplace(loop_, random_, etcd_store_.emplace(*etcd_client_), *etcd_client_);
   const Environment environment{loop_, random_, *transport_, *etcd_guard_, *etcd_guard_};
   writer_ = create_take_writer(environment, [this](std::span<const ReceiptRange> receipts) {
     for (const ReceiptRange& range : receipts) {

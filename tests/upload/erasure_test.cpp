@@ -61,8 +61,22 @@ TEST_F(ErasureTest, IsIncompleteOnAnIndexerThatHasNotYetSeenTheSeat) {
   ASSERT_EQ(join_room(ticket).status, 200);
   world.run_for(1s);
   simulation.network.heal_partition(partition);
-  for (int step = 0; step < 200; ++step, world.run_for(10ms))
-    ASSERT_FALSE(is_complete(erase_user(0)));
+  // They overlap, because each takes up to 1.5 s, and the seat expires after a minute.
+  std::vector<Future<Result<http::Response>>> replies;
+  for (int step = 0; step < 200; ++step, world.run_for(10ms)) {
+    replies.push_back(http_client.send_request(
+        access.coordinator_addresses[0],
+        {"DELETE", "/v1/users/" + kErasedUserId, {{"authorization", "Bearer " + access.api_key}}},
+        20s));
+  }
+  int success_count = 0;
+  for (Future<Result<http::Response>>& reply : replies) {
+    const Result<http::Response> response = world.wait_for(reply);
+    ASSERT_TRUE(response);
+    ASSERT_FALSE(is_complete(*response));
+    success_count += response->status == 200;
+  }
+  EXPECT_GT(success_count, 0);
   EXPECT_EQ(erase_user(0).status, 200);
 }
 

@@ -236,6 +236,15 @@ class RestoredEtcdTest : public OutageTest {
     EXPECT_FALSE(world.wait_for(backend.get_room(take_id.room_id)));
   }
 
+  std::string get_cursor() { return world.wait_for(backend.list_events("", 0))->cursor(); }
+
+  /// Returns -1 if the cursor is refused.
+  int64_t count_unverified_history_events(const std::string& cursor) {
+    const Result<api::EventPage> page = world.wait_for(backend.list_events(cursor, 0));
+    if (!page) return -1;
+    return std::ranges::count(page->events(), api::EVENT_HISTORY_UNVERIFIED, &api::Event::type);
+  }
+
   [[nodiscard]] bool was_room_written() {
     const std::string key = cluster::get_room_key(take_id.room_id);
     return simulation.etcd.get_key_space().get_entry(key).revision !=
@@ -304,12 +313,77 @@ TEST_F(RestoredEtcdTest, BackupThatTheStoresCannotTellFromEtcdRepeatsNoTakeId) {
   EXPECT_FALSE(was_room_written());
 }
 
+/// The stores are down from before the backup, so they have no evidence of the restore.
+class UnwitnessedRestoreTest : public RestoredEtcdTest {
+ protected:
+  UnwitnessedRestoreTest() {
+    EXPECT_TRUE(cluster.apply_fault({}, list_role_nodes({kStore})));
+    world.run_for(1s);
+    early_cursor_ = get_cursor();
+    backup_ = simulation.etcd.get_key_space();
+    apply_command(pb::COMMAND_SET_READY, "ana");
+    world.run_for(30s);
+    late_cursor_ = get_cursor();
+  }
+
+  std::string early_cursor_;
+  std::string late_cursor_;
+};
+
+TEST_F(UnwitnessedRestoreTest, SnapshotIsNoticedWithoutAStore) {
+  backup_.reset_log_index();
+  restore_etcd({kCoordinator, kMixer});
+  start_nodes({kCoordinator, kMixer});
+  expect_no_answer_from_etcd("its Raft index is");
+  EXPECT_FALSE(was_room_written());
+  start_nodes({kStore});
+  world.wait_for(cluster.recover_cluster());
+  world.run_for(30s);
+  EXPECT_TRUE(world.wait_for(backend.list_rooms()));
+}
+
+TEST_F(UnwitnessedRestoreTest, CopiedDirectoryIsReportedToEveryCursor) {
+  restore_etcd({kCoordinator, kMixer});
+  start_nodes({kCoordinator, kMixer, kStore});
+  // The event is now before the late cursor's revision, and etcd's revision after it.
+  world.run_for(3min);
+  EXPECT_EQ(count_unverified_history_events(early_cursor_), 1);
+  EXPECT_TRUE(world.wait_for(backend.list_events(late_cursor_, 0)).has_error(ErrorCode::kConflict));
+  EXPECT_EQ(count_unverified_history_events(get_cursor()), 0);
+}
+
+TEST_F(RestoredEtcdTest, BackupFromJustBeforeAnErasureIsNoticed) {
+  apply_command(pb::COMMAND_CLOSE);
+  world.run_for(5s);
+  // The other nodes' writes raise a backup's revision above every store's.
+  backup_ = simulation.etcd.get_key_space();
+  for (int count = 0; count < 1000; ++count) ASSERT_TRUE(backup_.commit({.puts = {{"other"}}}));
+  ASSERT_TRUE(world.wait_for(backend.erase_user("ana")));
+  restore_etcd({kCoordinator, kMixer, kStore});
+  start_nodes({kCoordinator, kMixer, kStore});
+  expect_no_answer_from_etcd("etcd is a backup: the revision of");
+}
+
+TEST_F(RestoredEtcdTest, RollingRestartLeavesTheHistoryVerified) {
+  const std::string cursor = get_cursor();
+  // A coordinator's machine also runs a member of etcd.
+  for (const load::NodeRef& node : load::list_nodes({})) {
+    ASSERT_TRUE(cluster.apply_fault({}, {node}));
+    world.run_for(5s);
+    ASSERT_TRUE(cluster.undo_fault({}, {node}));
+    world.run_for(5s);
+  }
+  EXPECT_EQ(count_unverified_history_events(cursor), 0);
+}
+
 TEST_F(RestoredEtcdTest, RestartOfEverythingOnTheCurrentDataNeedsNoCommand) {
+  const std::string cursor = get_cursor();
   sing_for(2s);
   backup_ = simulation.etcd.get_key_space();
   restore_etcd({kCoordinator, kMixer, kStore});
   start_nodes({kCoordinator, kMixer, kStore});
   EXPECT_LT(apply_command(pb::COMMAND_STOP).sequence(), take_id.number + 20);
+  EXPECT_EQ(count_unverified_history_events(cursor), 1);
 }
 
 TEST_F(OutageTest, LeaveOfAReplacedAppDoesNotUnseatItsSuccessor) {

@@ -170,7 +170,7 @@ Status run_node(const NodeConfig& config, Platform& platform) {
       upgrading_store, random, *secrets,
       {cluster::kRoomPrefix, cluster::kEventSegmentPrefix, store::kSealPrefix});
   cluster::EtcdGuard guard(platform.get_scheduler(), random,
-                           platform.wrap_key_value_store(encrypting_store));
+                           platform.wrap_key_value_store(encrypting_store), etcd_client);
   const Environment environment{platform.get_scheduler(), random, transport, guard, guard};
   cluster::NodeDirectory directory(environment, *record);
   etcd_client.get_selector().set_node_counter(

@@ -187,6 +187,9 @@ ApiReply TakeApi::erase_user(ApiRequest request) {
   const Result<bool> are_rooms_erased =
       co_await room_eraser_.erase_user(request.user_id, rooms->former_room_ids);
   if (!are_rooms_erased) co_return are_rooms_erased.error();
+  // Otherwise a backup of etcd from before the erasure could go unnoticed.
+  const Status record_status = co_await store_.record_etcd_revision();
+  if (!record_status) co_return Error{ErrorCode::kUnknownOutcome, record_status.error().message};
   api::Erasure erasure;
   erasure.set_is_complete(!rooms->is_active && *are_rooms_erased);
   erasure.set_erased_take_count(result->erased_take_count);

@@ -51,9 +51,20 @@ Future<> EventFeed::wait_for_change(Time deadline) {
   return waiting_readers_[reader_id].get_future();
 }
 
+EventFeed::Cursor EventFeed::make_cursor(cluster::Revision revision) const {
+  const std::optional<uint64_t> history_id = log_.find_history_id(revision);
+  return {incarnation_, revision, history_id ? fmt::format("{:x}", *history_id) : ""};
+}
+
+// A cursor from after a backup would otherwise skip the event that reports the restore.
+bool EventFeed::is_foreign(const Cursor& cursor) const {
+  const std::string history_id = make_cursor(cursor.revision).history_id;
+  return cursor.incarnation != incarnation_ || cursor.revision > end_revision_ ||
+         (!history_id.empty() && cursor.history_id != history_id);
+}
+
 bool EventFeed::is_retained(const Cursor& cursor) const {
-  return cursor.incarnation == incarnation_ && cursor.revision >= log_.get_start_revision() &&
-         cursor.revision <= end_revision_;
+  return !is_foreign(cursor) && cursor.revision >= log_.get_start_revision();
 }
 
 Future<Result<api::EventPage>> EventFeed::read_events(std::string cursor_text, size_t limit,
@@ -66,15 +77,17 @@ Future<Result<api::EventPage>> EventFeed::read_events(std::string cursor_text, s
   if (!revision && !cursor_text.empty())
     co_return Error{ErrorCode::kInvalidArgument, "cursor is not from a page of events"};
   if (!is_loaded()) co_return make_unloaded_error();
-  Cursor cursor{cursor_text.substr(0, std::max<size_t>(revision_index, 1) - 1),
-                revision.value_or(0)};
+  const std::string origin = cursor_text.substr(0, std::max<size_t>(revision_index, 1) - 1);
+  const size_t history_index = std::min(origin.find('.'), origin.size());
+  Cursor cursor{origin.substr(0, history_index), revision.value_or(0),
+                origin.substr(std::min(history_index + 1, origin.size()))};
   const auto has_events = [&] {
     return is_retained(cursor) && log_.has_events_after(cursor.revision);
   };
   if (!is_retained(cursor)) {
     const Status status = co_await barrier_.await_watch(kAllWrites);
     if (!status) co_return status.error();
-    if (cursor_text.empty()) cursor = {incarnation_, end_revision_};
+    if (cursor_text.empty()) cursor = make_cursor(end_revision_);
     if (!is_retained(cursor) || environment_.scheduler.now() >= deadline)
       co_return make_page(cursor, limit);
   }
@@ -92,16 +105,17 @@ Future<Result<api::EventPage>> EventFeed::read_events(std::string cursor_text, s
 
 Result<api::EventPage> EventFeed::make_page(const Cursor& cursor, size_t limit) const {
   if (!is_retained(cursor)) {
-    const bool is_foreign = cursor.incarnation != incarnation_ || cursor.revision > end_revision_;
-    return Error{ErrorCode::kConflict,
-                 fmt::format("the cursor is {}: get a new cursor, then list the rooms",
-                             is_foreign ? "not of this cluster, or from before its recovery"
-                                        : "older than the retained events")};
+    return Error{
+        ErrorCode::kConflict,
+        fmt::format("the cursor is {}: get a new cursor, then list the rooms",
+                    is_foreign(cursor)
+                        ? "not of this cluster, or from before its recovery or a restore of etcd"
+                        : "older than the retained events")};
   }
   api::EventPage page;
   const cluster::Revision revision = log_.fill_page(cursor.revision, limit, page);
-  page.set_cursor(fmt::format("{}-{}", incarnation_,
-                              log_.has_events_after(revision) ? revision : end_revision_));
+  const Cursor next = make_cursor(log_.has_events_after(revision) ? revision : end_revision_);
+  page.set_cursor(fmt::format("{}.{}-{}", next.incarnation, next.history_id, next.revision));
   return page;
 }
 

@@ -8,9 +8,9 @@
 namespace cuckoo::coordinator {
 
 /// Serves the events that etcd stores, from a copy, and only while that is known to be current. A
-/// cursor names the cluster's incarnation and a revision of etcd, so it is valid on every
-/// coordinator. The first indexer's feed also bounds the space that the events and etcd's history
-/// take.
+/// cursor names the cluster's incarnation, a revision of etcd and the history that leads to it, so
+/// it is valid on every coordinator. The first indexer's feed also bounds the space that the events
+/// and etcd's history take.
 class EventFeed {
  public:
   EventFeed(Environment environment, const cluster::NodeDirectory& directory);
@@ -31,11 +31,16 @@ class EventFeed {
   struct Cursor {
     std::string incarnation;
     cluster::Revision revision = 0;
+    /// EventLog::find_history_id() of the revision, in hexadecimal.
+    std::string history_id;
   };
 
   void apply_changes(const std::vector<cluster::WatchEvent>& changes);
   /// Resolves at the next change, or at `deadline`.
   Future<> wait_for_change(Time deadline);
+  [[nodiscard]] Cursor make_cursor(cluster::Revision revision) const;
+  /// True if the cursor is from a history that etcd does not have.
+  [[nodiscard]] bool is_foreign(const Cursor& cursor) const;
   [[nodiscard]] bool is_retained(const Cursor& cursor) const;
   [[nodiscard]] Result<api::EventPage> make_page(const Cursor& cursor, size_t limit) const;
   /// Erases the waiting users together, because their events can share segments.

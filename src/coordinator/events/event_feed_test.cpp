@@ -54,7 +54,10 @@ TEST_F(EventFeedTest, CursorSurvivesAnEtcdRestartAfterAQuietPeriod) {
   simulation.etcd.kill_all_members();
   simulation.etcd.restart_all_members();
   world.run_for(10s);
-  expect_event_count(cursor, 1);
+  expect_event_count(cursor, 2);
+  const api::EventPage page = *read_events(origins[0], cursor);
+  EXPECT_EQ(page.events(0).type(), api::EVENT_ROOM_CREATED);
+  EXPECT_EQ(page.events().rbegin()->type(), api::EVENT_HISTORY_UNVERIFIED);
 }
 
 TEST_F(EventFeedTest, CursorSurvivesRestartsThatWaitOnlyForReadiness) {

@@ -59,6 +59,7 @@ void EventLog::add_segment(const cluster::KeyValue& entry) {
     positions.push_back(position);
     event_count_ += event_count;
     for (const api::Event& event : batch.events()) {
+      if (event.type() == api::EVENT_HISTORY_UNVERIFIED) history_positions_.insert(position);
       const std::string& user_id = event.command().user_id();
       if (!user_id.empty()) segment->second.user_hashes.push_back(hash_text(user_id));
     }
@@ -78,8 +79,10 @@ void EventLog::remove_segment(const std::string& key) {
   const auto segment = segments_.find(key);
   if (segment == segments_.end()) return;
   unmerged_positions_.erase(segment->second.positions[0]);
-  for (const Position& position : segment->second.positions)
+  for (const Position& position : segment->second.positions) {
     event_count_ -= batches_.extract(position).mapped().event_count;
+    history_positions_.erase(position);
+  }
   segments_.erase(segment);
 }
 
@@ -88,6 +91,14 @@ Revision EventLog::get_start_revision() const {
   for (const auto& [key, revision] : unreadable_keys_)
     start_revision = std::max(start_revision, revision);
   return start_revision;
+}
+
+std::optional<uint64_t> EventLog::find_history_id(Revision revision) const {
+  const auto next = history_positions_.upper_bound({revision, UINT64_MAX});
+  // Before the start, a later one may have been deleted.
+  if (next == history_positions_.begin() || std::prev(next)->first < get_start_revision())
+    return std::nullopt;
+  return std::prev(next)->second;
 }
 
 Revision EventLog::fill_page(Revision revision, size_t limit, api::EventPage& page) const {

@@ -32,6 +32,9 @@ class EventLog {
   [[nodiscard]] bool has_events_after(cluster::Revision revision) const {
     return !batches_.empty() && batches_.rbegin()->first.first > revision;
   }
+  /// Identifies the history that leads to `revision`: the id of the last event `history_unverified`
+  /// up to it. Empty if the log has none.
+  [[nodiscard]] std::optional<uint64_t> find_history_id(cluster::Revision revision) const;
   /// Adds the events after `revision` to `page`, and returns the revision of the last. It passes
   /// `limit` rather than split a revision.
   cluster::Revision fill_page(cluster::Revision revision, size_t limit, api::EventPage& page) const;
@@ -74,6 +77,8 @@ class EventLog {
   SegmentMap segments_;
   /// Of the batches that have a key of their own.
   std::set<Position> unmerged_positions_;
+  /// Of the events `history_unverified`.
+  std::set<Position> history_positions_;
   std::set<std::string> old_secret_keys_;
   /// The revisions of the keys that no secret decrypts. They hold no later event.
   std::map<std::string, cluster::Revision> unreadable_keys_;

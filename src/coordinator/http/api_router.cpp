@@ -167,12 +167,18 @@ Future<http::Response> ApiRouter::handle_request(http::Request request, api::Tar
 }
 
 ApiReply ApiRouter::call_handler(const Route& route, ApiRequest request) {
-  if (route.needs_index && !route.reports_staleness) {
-    const Status status = co_await confirmation_.confirm_etcd();
-    if (!status) co_return Error{ErrorCode::kUnavailable, status.error().message};
-  }
+  const bool needs_confirmation = route.needs_index && !route.reports_staleness;
+  const bool is_read = request.http.method == "GET";
+  Status status;
+  if (needs_confirmation) status = co_await confirmation_.confirm_etcd();
+  if (!status) co_return status.error();
   ApiReply reply = route.handler(std::move(request));
-  co_return co_await reply;
+  Result<http::Response> response = co_await reply;
+  // The handler can have been the first to reach a backup.
+  if (needs_confirmation && response) status = co_await confirmation_.confirm_etcd();
+  if (status) co_return std::move(response);
+  co_return Error{is_read ? ErrorCode::kUnavailable : ErrorCode::kUnknownOutcome,
+                  status.error().message};
 }
 
 Future<http::Response> ApiRouter::run_handler(Entry& entry, Result<ApiRequest> request) {

@@ -2,8 +2,8 @@
 
 #include "base/ids.h"
 #include "base/metrics.h"
+#include "cluster/etcd_confirmation.h"
 #include "coordinator/http/authenticator.h"
-#include "coordinator/rooms/etcd_confirmation.h"
 #include "protocol/api/json.h"
 #include "protocol/api/responses.h"
 #include "protocol/api/target.h"
@@ -88,7 +88,7 @@ struct Route {
 class ApiRouter {
  public:
   ApiRouter(const Scheduler& scheduler, const Authenticator& authenticator,
-            const cluster::EtcdGuard& etcd_guard, EtcdConfirmation& confirmation)
+            const cluster::EtcdGuard& etcd_guard, cluster::EtcdConfirmation& confirmation)
       : scheduler_(scheduler),
         authenticator_(authenticator),
         etcd_guard_(etcd_guard),
@@ -127,7 +127,7 @@ class ApiRouter {
   const Scheduler& scheduler_;
   const Authenticator& authenticator_;
   const cluster::EtcdGuard& etcd_guard_;
-  EtcdConfirmation& confirmation_;
+  cluster::EtcdConfirmation& confirmation_;
   std::vector<Entry> entries_;
   Forwarder forwarder_;
 };

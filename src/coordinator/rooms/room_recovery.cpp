@@ -21,7 +21,7 @@ constexpr Duration kRoutineProbeIntervalPerRoom = 10ms;
 
 RoomRecovery::RoomRecovery(Environment environment, const cluster::NodeDirectory& directory,
                            MixerMonitor& monitor, RoomIndex& index, RoomPlacer& placer,
-                           store::StoreClient& store, EtcdConfirmation& confirmation)
+                           store::StoreClient& store, cluster::EtcdConfirmation& confirmation)
     : environment_(environment),
       directory_(directory),
       monitor_(monitor),

@@ -2,8 +2,8 @@
 
 #include <set>
 
+#include "cluster/etcd_confirmation.h"
 #include "coordinator/rooms/clock_fallback.h"
-#include "coordinator/rooms/etcd_confirmation.h"
 #include "coordinator/rooms/room_index.h"
 #include "coordinator/rooms/room_placer.h"
 #include "store/client/store_client.h"
@@ -17,7 +17,7 @@ class RoomRecovery {
  public:
   RoomRecovery(Environment environment, const cluster::NodeDirectory& directory,
                MixerMonitor& monitor, RoomIndex& index, RoomPlacer& placer,
-               store::StoreClient& store, EtcdConfirmation& confirmation);
+               store::StoreClient& store, cluster::EtcdConfirmation& confirmation);
 
   /// Returns true if the room was lost and has a new primary. `room` must be fresh from etcd.
   /// The sweep passes `sweep_fallback`, and places an open take even if no mixer has its seats.
@@ -46,7 +46,7 @@ class RoomRecovery {
   RoomIndex& index_;
   RoomPlacer& placer_;
   store::StoreClient& store_;
-  EtcdConfirmation& confirmation_;
+  cluster::EtcdConfirmation& confirmation_;
   std::set<RoomId> recovering_rooms_;
   ClockWaits clock_waits_;
   size_t running_sweep_count_ = 0;

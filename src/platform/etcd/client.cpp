@@ -25,6 +25,13 @@ ErrorCode classify_error(int grpc_code, const std::string& message) {
   return ErrorCode::kUnknownOutcome;
 }
 
+Future<Status> convert_status(Future<Result<GrpcStatus>> completion) {
+  const Result<GrpcStatus> status = co_await completion;
+  if (!status) co_return status.error();
+  if (status->code == 0) co_return Status();
+  co_return Error{classify_error(status->code, status->message), status->message};
+}
+
 }  // namespace
 
 Client::Client(Scheduler& scheduler, std::shared_ptr<platform::Connector> connector,
@@ -54,28 +61,48 @@ Future<Status> Client::run_call(std::string endpoint, GrpcCall call, Traffic tra
   if (!connection || !connection->accepts_calls()) {
     const Result<http::Origin> origin = http::parse_origin(endpoint);
     if (!origin) co_return origin.error();
-    connections_[{endpoint, traffic}] = connection =
-        std::make_shared<GrpcConnection>(scheduler_, *origin);
+    connections_[{endpoint, traffic}] = connection = std::make_shared<GrpcConnection>(
+        scheduler_, *origin, [this] { return ++last_connection_number_; });
     new_stream = connector_->connect(origin->address, origin->uses_tls ? tls_ : nullptr,
                                      scheduler_.now() + kCallTimeout);
   }
   Future<Result<GrpcStatus>> completion = connection->start_call(std::move(call));
   if (new_stream) connection->run_connection(*std::exchange(new_stream, {}));
   connection.reset();  // The connection owns this coroutine, through the call's promise.
-  const Result<GrpcStatus> status = co_await completion;
-  if (!status) co_return status.error();
-  if (status->code == 0) co_return Status();
-  co_return Error{classify_error(status->code, status->message), status->message};
+  Future<Status> outcome = convert_status(std::move(completion));
+  co_return co_await outcome;
+}
+
+GrpcCall Client::make_probe(Duration timeout) {
+  wire::RangeRequest request;
+  request.set_key("probe");
+  GrpcCall call = make_call("KV/Range", request);
+  call.handler = [](std::string_view) { return Status(); };
+  call.timeout = timeout;
+  return call;
 }
 
 Future<Status> Client::send_probe(size_t member_index, Duration timeout) {
-  wire::RangeRequest request;
-  request.set_key("probe");
-  auto reply =
-      call_member<wire::Empty>(endpoints_[member_index], make_call("KV/Range", request), timeout);
-  const Result<wire::Empty> response = co_await reply;
-  if (!response) co_return response.error();
-  co_return Status();
+  return run_call(endpoints_[member_index], make_probe(timeout));
+}
+
+std::vector<Future<Status>> Client::probe_connections(uint64_t max_number, Duration timeout) {
+  std::vector<Future<Status>> probes;
+  for (const auto& [key, weak_connection] : connections_) {
+    const std::shared_ptr<GrpcConnection> connection = weak_connection.lock();
+    if (connection && connection->accepts_calls() &&
+        connection->get_number().value_or(UINT64_MAX) <= max_number)
+      probes.push_back(convert_status(connection->start_call(make_probe(timeout))));
+  }
+  return probes;
+}
+
+Future<Result<Client::MemberStatus>> Client::read_member_status() {
+  const wire::Empty request;
+  const auto status =
+      co_await call<wire::StatusResponse>("Maintenance/Status", request, Idempotency::kIdempotent);
+  if (!status) co_return status.error();
+  co_return MemberStatus{status->header().revision(), status->raft_index()};
 }
 
 Future<Result<wire::StatusResponse>> Client::get_member_status(const std::string& endpoint) {

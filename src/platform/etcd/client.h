@@ -1,5 +1,6 @@
 #pragma once
 
+#include "cluster/etcd_continuity.h"
 #include "cluster/member_selector.h"
 #include "platform/etcd/etcd.pb.h"
 #include "platform/etcd/grpc_connection.h"
@@ -8,7 +9,7 @@ namespace cuckoo::etcd {
 
 /// Calls the gRPC API of an etcd cluster, over one or two connections per member. Must live as long
 /// as the event loop runs. A `method` is a service and a name, as in "KV/Range".
-class Client {
+class Client final : public cluster::EtcdConnections {
  public:
   using Idempotency = cluster::MemberSelector::Idempotency;
   /// A watch with many events gets a second connection, so that replies do not queue behind them.
@@ -46,6 +47,12 @@ class Client {
   /// Asks one member, which answers even if it has no leader.
   Future<Result<wire::StatusResponse>> get_member_status(const std::string& endpoint);
 
+  [[nodiscard]] uint64_t get_last_connection_number() const override {
+    return last_connection_number_;
+  }
+  std::vector<Future<Status>> probe_connections(uint64_t max_number, Duration timeout) override;
+  Future<Result<MemberStatus>> read_member_status() override;
+
   /// Keeps a connection open to every member, so that a change of member needs no TLS handshake and
   /// a member's connection count does not depend on past faults. It also reads from the current
   /// member, because a leader whose log has stalled still renews leases. Call at most once.
@@ -60,6 +67,7 @@ class Client {
 
  private:
   static GrpcCall make_call(const std::string& method, const Message& request);
+  static GrpcCall make_probe(Duration timeout);
   static Status parse_message(std::string_view bytes, Message& message);
 
   template <typename Response>
@@ -86,6 +94,7 @@ class Client {
   std::vector<std::string> endpoints_;
   /// Each is owned by its pending read.
   std::map<std::pair<std::string, Traffic>, std::weak_ptr<GrpcConnection>> connections_;
+  uint64_t last_connection_number_ = 0;
   cluster::MemberSelector selector_;
 };
 

@@ -92,8 +92,9 @@ struct GrpcConnection::Callbacks {
   }
 };
 
-GrpcConnection::GrpcConnection(Scheduler& scheduler, http::Origin origin)
-    : scheduler_(scheduler), origin_(std::move(origin)) {
+GrpcConnection::GrpcConnection(Scheduler& scheduler, http::Origin origin,
+                               std::function<uint64_t()> assign_number)
+    : scheduler_(scheduler), origin_(std::move(origin)), assign_number_(std::move(assign_number)) {
   nghttp2_session_callbacks* callbacks = nullptr;
   CUCKOO_CHECK(nghttp2_session_callbacks_new(&callbacks) == 0);
   nghttp2_session_callbacks_set_on_header_callback(callbacks, Callbacks::receive_header);
@@ -126,6 +127,7 @@ Detached GrpcConnection::run_connection(Future<Result<platform::StreamPointer>> 
         nghttp2_session_mem_recv(session_, as_byte_span(*input).data(), input->size()) < 0) {
       break;
     }
+    if (!number_) number_ = assign_number_();
     if (std::exchange(is_pinging_, false)) stream_->set_deadline(Time::max());
     for (const int32_t stream_id : std::exchange(updated_stream_ids_, {})) deliver_input(stream_id);
   }

@@ -39,7 +39,10 @@ Status extract_grpc_messages(std::string& buffer,
 /// the ping that follows a timeout is unanswered too.
 class GrpcConnection : public std::enable_shared_from_this<GrpcConnection> {
  public:
-  GrpcConnection(Scheduler& scheduler, http::Origin origin);
+  /// `assign_number` is called at the server's first bytes, before any call gets its result.
+  GrpcConnection(
+      Scheduler& scheduler, http::Origin origin,
+      std::function<uint64_t()> assign_number = [] { return 0; });
   ~GrpcConnection();
   GrpcConnection(const GrpcConnection&) = delete;
 
@@ -48,6 +51,9 @@ class GrpcConnection : public std::enable_shared_from_this<GrpcConnection> {
 
   /// False once the connection has failed or the server has announced its end.
   [[nodiscard]] bool accepts_calls() const;
+
+  /// Empty until the server has sent something.
+  [[nodiscard]] std::optional<uint64_t> get_number() const { return number_; }
 
   /// Requires accepts_calls(). Fails with kUnavailable if the request certainly was not sent, and
   /// otherwise with kUnknownOutcome.
@@ -76,6 +82,8 @@ class GrpcConnection : public std::enable_shared_from_this<GrpcConnection> {
 
   Scheduler& scheduler_;
   http::Origin origin_;
+  std::function<uint64_t()> assign_number_;
+  std::optional<uint64_t> number_;
   nghttp2_session* session_ = nullptr;
   platform::StreamPointer stream_;
   std::map<int32_t, Exchange> exchanges_;

@@ -5,8 +5,13 @@
 
 namespace cuckoo::store {
 
+/// How long a store waits for the `recorded_revision` of a pb::EtcdWitnessRequest.
+inline constexpr Duration kWitnessRecordTimeout = 4s;
+
 /// Implements StoreClient::confirm_etcd(). The transport must accept the stores' addresses.
 Future<Status> confirm_etcd(Environment environment);
+/// Implements StoreClient::record_etcd_revision().
+Future<Status> record_etcd_revision(Environment environment);
 /// Implements TakeWriter::confirm_etcd(). `map` can be null.
 Future<Status> confirm_etcd(Environment environment, const MapPointer& map, RoomId room_id);
 

@@ -78,6 +78,9 @@ class QuorumStoreClient final : public StoreClient {
   }
 
   Future<Status> confirm_etcd() override { return store::confirm_etcd(catalog_.get_environment()); }
+  Future<Status> record_etcd_revision() override {
+    return store::record_etcd_revision(catalog_.get_environment());
+  }
 
   Future<Result<bool>> has_take_after(RoomId room_id, uint32_t sequence) override {
     if (!catalog_.get_map()) {

@@ -74,6 +74,9 @@ class StoreClient {
   virtual Future<Result<std::vector<TakeId>>> list_open_takes(RoomId room_id) = 0;
   /// Succeeds once most stores have confirmed that etcd has all that they have seen of it.
   virtual Future<Status> confirm_etcd() = 0;
+  /// Succeeds once most stores have on disk that etcd has passed the last revision that this node
+  /// has seen. That takes up to 1.5 s.
+  virtual Future<Status> record_etcd_revision() = 0;
   /// True if the room has had a singer in a take whose number is above `sequence`.
   virtual Future<Result<bool>> has_take_after(RoomId room_id, uint32_t sequence) = 0;
   /// Newest first.

@@ -1,9 +1,31 @@
 #include "store/replica/etcd_witness.h"
 
+#include "store/client/etcd_confirmation.h"
+
 namespace cuckoo::store {
 namespace {
 
 constexpr Duration kOfferPollInterval = 100ms;
+constexpr Duration kWitnessPollInterval = 50ms;
+
+// The store's next report and the next write of its metadata record the revision, so a request adds
+// no write to etcd or the disk.
+Future<Result<pb::EtcdWitness>> get_witness(Replica& replica, pb::EtcdWitnessRequest request) {
+  if (!replica.is_loaded()) co_return make_no_map_error();
+  const auto is_recorded = [&] {
+    const pb::EtcdWitness& witness = replica.get_synced_identity().etcd_witness();
+    return witness.incarnation_id() == request.incarnation_id() &&
+           witness.own_key_revision() >= request.recorded_revision();
+  };
+  Scheduler& scheduler = replica.environment.scheduler;
+  const Time deadline = scheduler.now() + kWitnessRecordTimeout;
+  while (request.recorded_revision() != 0 && !is_recorded()) {
+    if (scheduler.now() >= deadline)
+      co_return Error{ErrorCode::kUnavailable, "the store has not recorded etcd's revision"};
+    co_await scheduler.sleep_for(kWitnessPollInterval);
+  }
+  co_return replica.environment.etcd_guard.get_witness();
+}
 
 /// Returns false until the disk has recorded the incarnation that the offer names.
 Future<bool> send_offer(Replica& replica, cluster::EtcdGuard::Collection collection) {
@@ -27,10 +49,8 @@ Future<bool> send_offer(Replica& replica, cluster::EtcdGuard::Collection collect
 
 Detached serve_as_etcd_witness(Replica& replica) {
   const cluster::EtcdGuard& guard = replica.environment.etcd_guard;
-  replica.environment.transport.set_handler<pb::EtcdWitnessRequest>([&](const auto& /*request*/) {
-    return make_ready_future(replica.is_loaded() ? Result(guard.get_witness())
-                                                 : make_no_map_error());
-  });
+  replica.environment.transport.set_handler<pb::EtcdWitnessRequest>(
+      std::bind_front(get_witness, std::ref(replica)));
   for (std::optional<cluster::EtcdGuard::Collection> answered;;) {
     co_await replica.environment.scheduler.sleep_for(kOfferPollInterval);
     const std::optional<cluster::EtcdGuard::Collection> collection = guard.get_collection();
