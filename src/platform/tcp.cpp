@@ -9,6 +9,7 @@
 #include <boost/asio/post.hpp>
 #include <boost/asio/write.hpp>
 
+#include "base/check.h"
 #include "base/log.h"
 #include "platform/name_resolution.h"
 #include "platform/native_address.h"
@@ -68,13 +69,16 @@ class TcpStream final : public Stream {
   tcp::socket& get_socket() { return socket_; }
 
   /// Prepares the connected socket. `server_name` is empty on the accepting side.
-  Future<Status> perform_handshake(TlsContext context, std::string server_name) {
+  Future<Status> perform_handshake(TlsContext context, std::string server_name,
+                                   HandshakeScheduler scheduler = nullptr) {
     error_code error;
     std::ignore = socket_.set_option(tcp::no_delay(true), error);
     if (!context) co_return Status();
     tls_.emplace(std::move(context), server_name);
     while (true) {
-      const Result<bool> is_complete = tls_->continue_handshake();
+      auto step = scheduler && tls_->has_input() ? schedule_handshake_step(scheduler)
+                                                 : make_ready_future(tls_->continue_handshake());
+      const Result<bool> is_complete = co_await step;
       // After a failure, the output is the alert that tells the peer why.
       auto sending = send_bytes(tls_->extract_output());
       const Status status = co_await sending;
@@ -136,6 +140,17 @@ class TcpStream final : public Stream {
     int byte_count = 0;
     ioctl(socket_.native_handle(), SIOCOUTQ, &byte_count);
     return byte_count;
+  }
+
+  Future<Result<bool>> schedule_handshake_step(const HandshakeScheduler& scheduler) {
+    const Promise<Result<bool>> promise;
+    const auto run_step = [this, self = shared_from_this(), promise] {
+      promise.resolve(socket_.is_open() ? tls_->continue_handshake()
+                                        : convert_error(asio::error::operation_aborted));
+    };
+    if (!scheduler(get_remote_address(), run_step))
+      promise.resolve(convert_error(asio::error::no_buffer_space));
+    return promise.get_future();
   }
 
   [[nodiscard]] bool has_unread_tls_input() const {
@@ -315,8 +330,8 @@ struct Acceptor : std::enable_shared_from_this<Acceptor> {
 
   void start_stream(const std::shared_ptr<TcpStream>& stream) {
     stream->set_deadline(loop.now() + kHandshakeTimeout);
-    stream->perform_handshake(tls, "").then(
-        [self = shared_from_this(), stream](const Status& status) {
+    stream->perform_handshake(tls, "", handshake_scheduler)
+        .then([self = shared_from_this(), stream](const Status& status) {
           stream->set_deadline(Time::max());
           if (status && self->socket.is_open()) self->handler(stream);
         });
@@ -325,6 +340,7 @@ struct Acceptor : std::enable_shared_from_this<Acceptor> {
   EventLoop& loop;
   TlsContext tls;
   StreamHandler handler;
+  HandshakeScheduler handshake_scheduler;
   tcp::acceptor socket{loop.get_io_context()};
 };
 
@@ -366,17 +382,21 @@ Future<Result<StreamPointer>> connect_to_any(EventLoop& loop, std::vector<Socket
 }
 
 std::unique_ptr<Listener> accept_tcp(EventLoop& loop, int socket, TlsContext tls,
-                                     StreamHandler handler) {
+                                     StreamHandler handler,
+                                     HandshakeScheduler handshake_scheduler) {
+  // A client could otherwise choose ffdhe8192, which blocks the thread for several ticks.
+  if (tls && handshake_scheduler)
+    CUCKOO_CHECK(SSL_CTX_set1_groups_list(tls.get(), "X25519:P-256:P-384") == 1);
   const auto acceptor = std::make_shared<Acceptor>(loop, std::move(tls), std::move(handler));
+  acceptor->handshake_scheduler = std::move(handshake_scheduler);
   acceptor->socket.assign(get_bound_address(socket).is_ipv4() ? tcp::v4() : tcp::v6(), socket);
   acceptor->accept_next();
   return std::make_unique<TcpListener>(acceptor);
 }
 
 Result<std::unique_ptr<Listener>> listen_tcp(EventLoop& loop, const SocketAddress& address,
-                                             TlsContext tls, StreamHandler handler,
-                                             bool is_ipv6_only) {
-  Result<FileDescriptor> socket = bind_socket(IpProtocol::kTcp, address, is_ipv6_only);
+                                             TlsContext tls, StreamHandler handler) {
+  Result<FileDescriptor> socket = bind_socket(IpProtocol::kTcp, address, false);
   if (!socket) return socket.error();
   return accept_tcp(loop, socket->release(), std::move(tls), std::move(handler));
 }

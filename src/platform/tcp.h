@@ -26,15 +26,18 @@ class Listener {
 };
 
 using StreamHandler = std::function<void(StreamPointer)>;
+/// Like HandshakePacer::schedule_step().
+using HandshakeScheduler = std::function<bool(const SocketAddress&, std::function<void()>)>;
 
 /// Calls `handler` for each connection of a listening `socket`, after its handshake unless `tls` is
-/// null. The listener closes `socket`.
+/// null. The listener closes `socket`. With `handshake_scheduler`, `tls` is limited to the key
+/// exchanges that take about a millisecond.
 std::unique_ptr<Listener> accept_tcp(EventLoop& loop, int socket, TlsContext tls,
-                                     StreamHandler handler);
+                                     StreamHandler handler,
+                                     HandshakeScheduler handshake_scheduler = nullptr);
 
 /// Combines bind_socket() and accept_tcp().
 Result<std::unique_ptr<Listener>> listen_tcp(EventLoop& loop, const SocketAddress& address,
-                                             TlsContext tls, StreamHandler handler,
-                                             bool is_ipv6_only = false);
+                                             TlsContext tls, StreamHandler handler);
 
 }  // namespace cuckoo::platform

@@ -25,11 +25,11 @@ constexpr Duration kCertificateReloadInterval = 1min;
 
 class QuicListener final : public DatagramSender {
  public:
-  QuicListener(EventLoop& loop, int descriptor, MediaRouter& router,
+  QuicListener(EventLoop& loop, int descriptor, MediaRouter& router, HandshakePacer& pacer,
                const WebTransportSecrets& secrets)
       : socket_(loop.get_io_context(),
                 get_bound_address(descriptor).is_ipv4() ? Udp::v4() : Udp::v6(), descriptor),
-        server_(loop, *this, router, secrets) {
+        server_(loop, *this, router, pacer, secrets) {
     // All browsers share the socket. The kernel limits this to net.core.rmem_max.
     constexpr int kReceiveBufferBytes = 4 << 20;
     socket_.set_option(Udp::socket::receive_buffer_size(kReceiveBufferBytes));
@@ -95,7 +95,7 @@ class BrowserRelay {
       const protocol::Key listener_secret = protocol::compute_hmac(
           reset_secret, "cuckoo quic listener 1", {get_object_bytes(descriptor)});
       quic_listeners_.emplace_back(
-          loop_, descriptor, router_,
+          loop_, descriptor, router_, handshake_pacer_,
           WebTransportSecrets{copy_key(settings_.webtransport().certificate_seed()),
                               listener_secret});
     }
@@ -116,7 +116,8 @@ class BrowserRelay {
     for (const int descriptor : settings_.socket_descriptors()) {
       websocket_listeners_.push_back(
           accept_tcp(loop_, descriptor, tls_ ? tls_->get_context() : nullptr,
-                     std::bind_front(&WebSocketServer::serve_stream, &websocket_server_)));
+                     std::bind_front(&WebSocketServer::serve_stream, &websocket_server_),
+                     std::bind_front(&HandshakePacer::schedule_step, &handshake_pacer_)));
     }
     log_info("the WebSocket relay is process {}", getpid());
     return run_loop();
@@ -138,6 +139,7 @@ class BrowserRelay {
   RelayCounters& counters_;
   EventLoop loop_;
   MediaRouter router_;
+  HandshakePacer handshake_pacer_{loop_};
   WebSocketServer websocket_server_{loop_, router_};
   std::unique_ptr<ReloadingTlsContext> tls_;
   std::vector<std::unique_ptr<Listener>> websocket_listeners_;

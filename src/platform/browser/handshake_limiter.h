@@ -8,7 +8,7 @@
 
 namespace cuckoo::platform {
 
-/// Bounds the time that QUIC handshakes take from the thread that relays members' audio. Forged
+/// Bounds the QUIC connections that clients without a ticket can hold at once. Forged
 /// source addresses cost other clients only a round trip, and one client only a tenth of the rate.
 class HandshakeLimiter {
  public:

@@ -61,6 +61,10 @@ class WebTransportNetwork final : public Scheduler, private DatagramSender {
   uint8_t nat_generation = 0;
   size_t server_packet_count = 0;
   size_t downlink_count = 0;
+  /// The pacer's clock advances by this for each packet of the server.
+  Duration cpu_time_per_packet{};
+  Duration cpu_time{};
+  HandshakePacer pacer{*this, [this] { return cpu_time; }};
   std::unique_ptr<MediaRouter> router = create_echo_router(*this, [this] { ++downlink_count; });
   std::unique_ptr<WebTransportServer> server = create_server();
 
@@ -69,13 +73,14 @@ class WebTransportNetwork final : public Scheduler, private DatagramSender {
 
   std::unique_ptr<WebTransportServer> create_server() {
     return std::make_unique<WebTransportServer>(
-        *this, static_cast<DatagramSender&>(*this), *router,
+        *this, static_cast<DatagramSender&>(*this), *router, pacer,
         WebTransportSecrets{.certificate_seed = derive_certificate_seed(kSecret),
                             .reset_secret = {4}});
   }
 
   void send_datagram(const SocketAddress& destination, ByteSpan packet) override {
     ++server_packet_count;
+    cpu_time += cpu_time_per_packet;
     if (destination.ip.back() == unreachable_host || destination.port >= clients_.size() ||
         destination.ip[kNatByteIndex] != nat_generation)
       return;

@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 #include <openssl/pem.h>
+#include <openssl/ssl.h>
 
 #include <fstream>
 
@@ -124,6 +125,31 @@ void write_identity(const std::filesystem::path& path, const std::string& name) 
   const std::shared_ptr<BIO> file(BIO_new_file(path.c_str(), "w"), BIO_free);
   PEM_write_bio_X509(file.get(), identity.certificate.get());
   PEM_write_bio_PrivateKey(file.get(), identity.key.get(), nullptr, nullptr, 0, nullptr, nullptr);
+}
+
+TEST(ThreadedHandshakeSchedulerTest, DecidesWhetherATlsHandshakeContinues) {
+  const Identity identity = create_identity("server", nullptr, {});
+  const TlsContext tls = create_empty_tls_context();
+  ASSERT_EQ(SSL_CTX_use_cert_and_key(tls.get(), identity.certificate.get(), identity.key.get(),
+                                     nullptr, 1),
+            1);
+  EventLoop loop;
+  bool is_full = true;
+  const auto listener = accept_tcp(
+      loop, bind_socket(IpProtocol::kTcp, *parse_socket_address("127.0.0.1:0"), false)->release(),
+      tls, [](const StreamPointer&) {},
+      [&](const SocketAddress& /*client*/, std::function<void()> step) {
+        if (!is_full) loop.schedule_after(1ms, std::move(step));
+        return !is_full;
+      });
+  const auto connector = create_tcp_connector(loop);
+  const auto connect = [&] {
+    return loop.run_until_ready(connector->connect(format_socket_address(listener->get_address()),
+                                                   create_empty_tls_context(), loop.now() + 60s));
+  };
+  EXPECT_FALSE(connect());
+  is_full = false;
+  EXPECT_TRUE(connect());
 }
 
 TEST_F(ThreadedWebSocketServerTest, PresentsARenewedCertificateAndKeepsOpenConnections) {

@@ -18,6 +18,14 @@ constexpr Duration kRetryTokenLifetime = 5s;
 constexpr double kMaxPacketsPerSecond = 1000;
 constexpr double kMaxPacketBurst = 500;
 
+std::optional<ByteSpan> parse_destination_id(ByteSpan packet) {
+  ngtcp2_version_cid header;
+  if (packet.empty() ||
+      ngtcp2_pkt_decode_version_cid(&header, packet.data(), packet.size(), kConnectionIdBytes) != 0)
+    return std::nullopt;
+  return ByteSpan(header.dcid, header.dcidlen);
+}
+
 bool has_long_header(ByteSpan packet) { return (packet.front() & 0x80) != 0; }
 
 }  // namespace
@@ -132,27 +140,42 @@ class WebTransportServer::Session final : public QuicConnection {
 };
 
 WebTransportServer::WebTransportServer(Scheduler& scheduler, DatagramSender& socket,
-                                       MediaRouter& router, const WebTransportSecrets& secrets)
+                                       MediaRouter& router, HandshakePacer& pacer,
+                                       const WebTransportSecrets& secrets)
     : scheduler_(scheduler),
       socket_(socket),
       router_(router),
+      pacer_(pacer),
       secrets_(secrets),
       retry_secret_(create_random_key()) {}
 
 WebTransportServer::~WebTransportServer() = default;
 
+WebTransportServer::Session* WebTransportServer::find_session(ByteSpan id) {
+  const auto entry = sessions_by_connection_id_.find(as_string_view(id));
+  return entry == sessions_by_connection_id_.end() ? nullptr : entry->second;
+}
+
 void WebTransportServer::receive_packet(const SocketAddress& source, ByteSpan packet) {
-  ngtcp2_version_cid header;
-  if (packet.empty() ||
-      ngtcp2_pkt_decode_version_cid(&header, packet.data(), packet.size(), kConnectionIdBytes) != 0)
+  const std::optional<ByteSpan> id = parse_destination_id(packet);
+  if (!id) return;
+  if (Session* session = find_session(*id); session != nullptr && !has_long_header(packet)) {
+    session->receive_packet(scheduler_.now(), source, packet);
     return;
-  const auto entry = sessions_by_connection_id_.find(as_string_view({header.dcid, header.dcidlen}));
-  if (entry != sessions_by_connection_id_.end()) {
-    entry->second->receive_packet(scheduler_.now(), source, packet);
+  }
+  pacer_.schedule_step(source, [this, source, bytes = std::string(as_string_view(packet))] {
+    receive_paced_packet(source, as_byte_span(bytes));
+  });
+}
+
+void WebTransportServer::receive_paced_packet(const SocketAddress& source, ByteSpan packet) {
+  const ByteSpan id = *parse_destination_id(packet);
+  if (Session* session = find_session(id)) {
+    session->receive_packet(scheduler_.now(), source, packet);
   } else if (has_long_header(packet)) {
     accept_connection(source, packet);
   } else {
-    send_reset(source, {header.dcid, header.dcidlen}, packet.size());
+    send_reset(source, id, packet.size());
   }
 }
 

@@ -4,6 +4,7 @@
 #include "platform/browser/media_router.h"
 #include "platform/browser/quic_connection.h"
 #include "platform/browser/rotating_certificate.h"
+#include "platform/server/handshake_pacer.h"
 
 namespace cuckoo::platform {
 
@@ -19,7 +20,7 @@ class WebTransportServer {
  public:
   /// `socket` sends QUIC packets, which can exceed kMaxDatagramBytes.
   WebTransportServer(Scheduler& scheduler, DatagramSender& socket, MediaRouter& router,
-                     const WebTransportSecrets& secrets);
+                     HandshakePacer& pacer, const WebTransportSecrets& secrets);
   ~WebTransportServer();
 
   void receive_packet(const SocketAddress& source, ByteSpan packet);
@@ -28,6 +29,10 @@ class WebTransportServer {
  private:
   class Session;
 
+  /// Returns null if `id` is unknown.
+  Session* find_session(ByteSpan id);
+  /// Handles a packet with a long header, or one for an unknown connection.
+  void receive_paced_packet(const SocketAddress& source, ByteSpan packet);
   void accept_connection(const SocketAddress& source, ByteSpan packet);
   /// Returns the destination id of the client's first packet if `initial` has a valid token.
   std::optional<ngtcp2_cid> verify_retry_token(const SocketAddress& source,
@@ -43,6 +48,7 @@ class WebTransportServer {
   Scheduler& scheduler_;
   DatagramSender& socket_;
   MediaRouter& router_;
+  HandshakePacer& pacer_;
   const WebTransportSecrets secrets_;
   const protocol::Key retry_secret_;
   RotatingCertificate certificate_;

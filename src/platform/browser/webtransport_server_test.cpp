@@ -125,6 +125,37 @@ TEST_F(WebTransportServerTest, ForgedHandshakesTakeLittleStateAndLockNobodyOut) 
   EXPECT_TRUE(exchange_datagram(open_session()));
 }
 
+TEST_F(WebTransportServerTest, AHandshakeFloodTakesAQuarterOfTheTimeAndDelaysNoMember) {
+  WebTransportClient& member = open_session();
+  network_.cpu_time_per_packet = 1ms;
+  network_.unreachable_host = 2;
+  for (int i = 0; i < 100; ++i) add_client(2);
+  const WebTransportClient& newcomer = add_client(3);
+  EXPECT_TRUE(exchange_datagram(member));
+  network_.run_for(60ms);
+  // The member's mix and the newcomer's acceptance are not handshake packets.
+  EXPECT_LE(network_.cpu_time, 80ms / 4 + 8ms);
+  EXPECT_TRUE(newcomer.is_accepted());
+}
+
+TEST(HandshakePacerTest, BoundsTheWaitingStepsOfOneClientAndOfAll) {
+  WebTransportNetwork network;
+  const auto count_scheduled_steps = [&](uint8_t host) {
+    SocketAddress address = *parse_socket_address("192.0.2.0:1");
+    address.ip.back() = host;
+    size_t count = 0;
+    while (network.pacer.schedule_step(address, [&] { network.cpu_time += 2ms; })) ++count;
+    return count;
+  };
+  // The first step runs at once.
+  EXPECT_EQ(count_scheduled_steps(0), 1 + HandshakePacer::kMaxClientStepCount);
+  size_t total_count = HandshakePacer::kMaxClientStepCount;
+  for (uint8_t host = 1; host < 20; ++host) total_count += count_scheduled_steps(host);
+  EXPECT_EQ(total_count, HandshakePacer::kMaxStepCount);
+  network.run_for(800ms);
+  EXPECT_EQ(network.cpu_time, 200ms);
+}
+
 TEST(HandshakeLimiterTest, OneAddressLeavesHandshakesForOthers) {
   HandshakeLimiter limiter;
   const Time now{1h};

@@ -38,11 +38,12 @@ void TunnelRelay::stop() {
 }
 
 Result<SocketAddress> TunnelRelay::listen(const SocketAddress& address) {
-  auto listener = listen_tcp(
-      loop_, address, tls_, [this](StreamPointer stream) { serve_tunnel(std::move(stream)); },
-      !address.is_ipv4());
-  if (!listener) return listener.error();
-  return listeners_.emplace_back(std::move(*listener))->get_address();
+  Result<FileDescriptor> socket = bind_socket(IpProtocol::kTcp, address, !address.is_ipv4());
+  if (!socket) return socket.error();
+  listeners_.push_back(
+      accept_tcp(loop_, socket->release(), tls_, std::bind_front(&TunnelRelay::serve_tunnel, this),
+                 std::bind_front(&HandshakePacer::schedule_step, &handshake_pacer_)));
+  return listeners_.back()->get_address();
 }
 
 void TunnelRelay::start(std::map<uint16_t, SocketAddress> threads) {

@@ -4,7 +4,7 @@
 #include <map>
 #include <thread>
 
-#include "platform/server/connection_table.h"
+#include "platform/server/handshake_pacer.h"
 #include "platform/tcp.h"
 
 namespace cuckoo::platform {
@@ -35,6 +35,7 @@ class TunnelRelay {
   TlsContext tls_;
   std::map<uint16_t, SocketAddress> threads_;
   ConnectionTable connections_;
+  HandshakePacer handshake_pacer_{loop_};
   std::atomic<size_t> tunnel_count_ = 0;
   std::atomic<uint64_t> downlink_datagram_count_ = 0;
   std::vector<std::unique_ptr<Listener>> listeners_;

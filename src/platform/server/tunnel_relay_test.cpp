@@ -1,6 +1,7 @@
 #include "platform/server/tunnel_relay.h"
 
 #include <gtest/gtest.h>
+#include <openssl/ssl.h>
 
 #include "platform/client_sockets.h"
 #include "platform/files.h"
@@ -52,11 +53,11 @@ class ThreadedTunnelRelayTest : public testing::Test {
 
   std::vector<Datagram> received_;
   TunnelRelay relay_;
+  SocketAddress tunnel_address_;
+  EventLoop loop_;
 
  private:
   FileDescriptor thread_socket_{socket(AF_INET, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0)};
-  SocketAddress tunnel_address_;
-  EventLoop loop_;
   std::unique_ptr<PathSender> sockets_ =
       create_client_sockets(loop_, [this](const SocketAddress& /*source*/, ByteSpan datagram) {
         received_.emplace_back(datagram.begin(), datagram.end());
@@ -74,6 +75,17 @@ TEST_F(ThreadedTunnelRelayTest, CarriesOnlyClientPacketsToAKnownThread) {
   echo_until_received(expected.size());
   EXPECT_EQ(received_, expected);
   EXPECT_EQ(relay_.get_downlink_datagram_count(), expected.size());
+}
+
+TEST_F(ThreadedTunnelRelayTest, RefusesAnExpensiveKeyExchange) {
+  for (const auto& [group, is_accepted] : {std::pair("P-256", true), {"ffdhe8192", false}}) {
+    const TlsContext tls = create_empty_tls_context();
+    ASSERT_EQ(SSL_CTX_set1_groups_list(tls.get(), group), 1);
+    const auto connector = create_tcp_connector(loop_);
+    const auto stream = loop_.run_until_ready(
+        connector->connect(format_socket_address(tunnel_address_), tls, loop_.now() + 60s));
+    EXPECT_EQ(static_cast<bool>(stream), is_accepted) << group;
+  }
 }
 
 }  // namespace
