@@ -72,8 +72,38 @@ Another such assertion would end only the [relay process](bug-SEC-24-quic-assert
 | WebTransport | 42.9 | 52.3 | 50.6 |
 | WebSocket over TLS | 50.0 | 56.7 | 50.8 |
 
-The price is 60 us, above the slowest run. The tunnel's 40 us was measured on a quiet machine, so 60 is probably too high. Acknowledgements wait 22 ms for the next mix, which gives one packet per mix.
-The goal of twice a native seat is missed: a browser costs about three. The local UDP hop is two of the four system calls per mix, and a queue to the mix thread would remove them (not tried).
+That gave a price of 60 us. In [relay processes](bug-SEC-24-quic-assertions.md), at a load average of 75, with 180 to 201 members' worth delivered (measured):
+
+| Transport | Run 1 | Run 2 | Run 3 |
+|---|---|---|---|
+| TLS tunnel, unchanged | 36.0 | 35.5 | 35.9 |
+| WebTransport | 33.4 | 37.4 | 33.0 |
+| WebSocket over TLS | 37.4 | 37.7 | 39.5 |
+
+The tunnel fell as much as the others, so the gain is the machine's, not the design's. In all six runs a browser took at most 1.1 times a tunnel's time, and the tunnel's 40 us was measured under overload. So the price is 45 us.
+Acknowledgements wait 22 ms for the next mix, which gives one packet per mix.
+The goal of twice a native seat is missed: at 32 us for that, a browser costs 2.4. The local UDP hop is two of the four system calls per mix, and a queue in shared memory would remove them (not tried).
+
+Under a CPU quota, the price in seats was too low by the thread's share of a core: the seat limit was scaled, and the time that it stands for was not.
+
+## Handshake floods
+
+QUIC handshakes were limited by their number, and TLS handshakes not at all.
+
+| Option | |
+|---|---|
+| A number per second, at accept | A client can connect slowly and send all its ClientHellos at once, and the cost of one depends on the operator's key. Not built |
+| A share of CPU time, dropping the excess | After a relay's restart all browsers reconnect together, and Chromium penalizes each failure. Not built |
+| **A share of CPU time, with a queue per address** | Chosen for tunnels, `wss` and QUIC: `HandshakePacer` |
+
+800 ClientHellos at once on `wss` with RSA-2048, while an open connection sends a ping every 20 ms; three alternating runs on three shared cores (measured):
+
+| | Longest round trip, ms |
+|---|---|
+| Unpaced | 5,505; 4,313; 4,721 |
+| Paced | 13; 9; 39 |
+
+A step cannot be interrupted, so these listeners refuse OpenSSL's finite-field groups.
 
 ## Levels
 

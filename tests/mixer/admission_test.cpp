@@ -518,8 +518,8 @@ class TunnelAdmissionTest : public testing::Test {
 
 TEST_F(TunnelAdmissionTest, BrowsersHaveTheirOwnPrice) {
   datagram_counter = &MixerHost::browser_datagram_count;
-  // A seat with a browser takes 104 us of 16 ms.
-  EXPECT_NEAR(fill_mixer(true), 154, kMaxSeats);
+  // A seat with a browser takes 89 us of 16 ms.
+  EXPECT_NEAR(fill_mixer(true), 180, kMaxSeats);
 }
 
 TEST_F(TunnelAdmissionTest, TunnelsReduceTheCapacityWhileTheyCarryMixes) {

@@ -39,7 +39,7 @@ int compute_relay_seat_count(const RelayedMembers& members, uint32_t thread_seat
   // Measured with tests/load/measure_tunnel_overload.py.
   constexpr Duration kTunnelCostPerMember = 40us;
   // Measured with benchmarks/browser_relay_benchmark.cpp; see journal/browser-transport.md.
-  constexpr Duration kBrowserCostPerMember = 60us;
+  constexpr Duration kBrowserCostPerMember = 45us;
   const Duration cost =
       members.tunnel_count * kTunnelCostPerMember + members.browser_count * kBrowserCostPerMember;
   return static_cast<int>(thread_seat_limit * cost / compute_thread_budget(core_share));
