@@ -25,7 +25,9 @@ Status enter_relay_sandbox() {
            "brk", "madvise", "mmap", "mprotect", "mremap", "munmap",
            "clock_gettime", "getrandom", "gettimeofday", "time",
            "exit", "exit_group", "futex", "getpid", "gettid", "restart_syscall", "rseq",
-           "rt_sigaction", "rt_sigprocmask", "rt_sigreturn", "sched_yield", "set_robust_list"})
+           "rt_sigaction", "rt_sigprocmask", "rt_sigreturn", "sched_yield", "set_robust_list",
+           // UndefinedBehaviorSanitizer probes memory through a pipe.
+           "pipe2"})
     allow_call(name, {});
   // clang-format on
   for (const scmp_datum_t family : {AF_INET, AF_INET6})
