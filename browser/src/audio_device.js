@@ -2,7 +2,6 @@
 /** @import { ClientOptions } from "./types.js" */
 
 import { CuckooError } from "./errors.js";
-import { LatencyTracker } from "./latency_tracker.js";
 
 export const SAMPLE_RATE_HZ = 48000;
 const DEVICE_RATES_HZ = [44100, SAMPLE_RATE_HZ];
@@ -47,7 +46,12 @@ async function convertBacking(track) {
 
 /** The microphone, the AudioContext and the worklet between them. */
 export class AudioDevice {
-  latency = new LatencyTracker();
+  /**
+   * Called when the latency has probably changed. Browsers report that late or never, so it is only
+   * a hint for the singer.
+   * @type {(reason: "underrun" | "device_changed") => void}
+   */
+  onDisturbance = () => {};
   /** @type {AudioWorkletNode | undefined} */
   node;
   #ownsContext;
@@ -113,7 +117,7 @@ export class AudioDevice {
 
     /** @type {(target: EventTarget | undefined, name: string) => void} */
     const watchEvent = (target, name) =>
-      target?.addEventListener(name, () => this.latency.recordDisturbance("device_changed"), {
+      target?.addEventListener(name, () => this.onDisturbance("device_changed"), {
         signal: this.#listeners.signal,
       });
     watchEvent(navigator.mediaDevices, "devicechange");
@@ -125,11 +129,10 @@ export class AudioDevice {
   }
 
   /**
-   * Looks for underruns, and gives the worklet the latency.
+   * Looks for underruns, and gives the worklet the browser's figures for the latency.
    * @param {import("./internal.js").SharedState} shared
-   * @param {import("./internal.js").EchoStatus} echo
    */
-  updateLatency(shared, echo) {
+  updateLatency(shared) {
     const { context } = this;
     const { totalFrames = 0, deliveredFrames = 0 } = this.#track?.stats ?? {};
     const droppedInputCount = totalFrames - deliveredFrames;
@@ -137,22 +140,15 @@ export class AudioDevice {
       Atomics.load(shared.stallCount, 0) +
       (context.playbackStats?.underrunEvents ?? 0) +
       droppedInputCount;
-    if (count !== this.#underrunCount) this.latency.recordDisturbance("underrun");
+    if (count !== this.#underrunCount) this.onDisturbance("underrun");
     this.#underrunCount = count;
-    const isInSong = Atomics.load(shared.backingPosition, 0) >= 0;
-    this.latency.recordEcho(echo, isInSong);
-    // The browser's figure fluctuates, and a change in mid-song would move the voice.
-    if (!isInSong) {
-      /** @type {MediaTrackSettings & { latency?: number } | undefined} */
-      const settings = this.#track?.getSettings();
-      const inputMs = settings?.latency ? 1000 * settings.latency : DEFAULT_INPUT_LATENCY_MS;
-      this.latency.setReportedLatency({
-        inputMs: settings ? inputMs : 0,
-        outputMs: 1000 * (context.baseLatency + (context.outputLatency ?? 0)),
-      });
-    }
-    const { inputMs, outputMs } = this.latency.getLatency();
-    Atomics.store(shared.inputLatencyUs, 0, 1000 * inputMs);
+    // They fluctuate, and a change in mid-song would move the voice.
+    if (Atomics.load(shared.backingPosition, 0) >= 0) return;
+    /** @type {MediaTrackSettings & { latency?: number } | undefined} */
+    const settings = this.#track?.getSettings();
+    const inputMs = settings?.latency ? 1000 * settings.latency : DEFAULT_INPUT_LATENCY_MS;
+    const outputMs = 1000 * (context.baseLatency + (context.outputLatency ?? 0));
+    Atomics.store(shared.inputLatencyUs, 0, settings ? 1000 * inputMs : 0);
     Atomics.store(shared.outputLatencyUs, 0, 1000 * outputMs);
   }
 

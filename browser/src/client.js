@@ -5,10 +5,10 @@
 
 import { SAMPLE_RATE_HZ } from "./audio_device.js";
 import { checkNumber, checkText, CuckooError, decodeError } from "./errors.js";
-import { MAX_LATENCY_MS } from "./latency_tracker.js";
 import { decodeCommand, decodeRoom, FRAME_MS } from "./room_view.js";
 
 const MAX_POSITION_MS = FRAME_MS * 2 ** 31;
+const MAX_OFFSET_MS = 500;
 const SILENCE_DB = -127;
 
 /** @implements {Client} */
@@ -27,7 +27,10 @@ export class BrowserClient {
   #joinError;
   #isLeakDetected = false;
   #isDataSaverEnabled = false;
-  /** @type {Timing["reason"]} */
+  #offsetMs = 0;
+  /** Where the latency in use comes from, while it is not verified. @type {Timing["reason"]} */
+  #latencySource = "not_calibrated";
+  /** Of the last event. @type {Timing["reason"]} */
   #timingReason = "not_calibrated";
   /** @type {Promise<CuckooError | null>} */
   #end = new Promise((resolve) => this.on("ended", resolve));
@@ -44,6 +47,7 @@ export class BrowserClient {
     this.audioContext = device.context;
     this.outputNode = outputNode;
     session.onMessage = (message) => this.#handleMessage(message);
+    device.onDisturbance = (reason) => this.#recordDisturbance(reason);
     this.#updateTiming();
   }
 
@@ -89,7 +93,7 @@ export class BrowserClient {
       room: this.#room,
       link: this.#session.status.link,
       spool: this.#session.getSpoolStatus(),
-      timing: this.#device.latency.getTiming(),
+      timing: this.#getTiming(),
       leak: this.#getLeak(),
       isMuted: Atomics.load(this.#shared.isMuted, 0) !== 0,
     };
@@ -109,8 +113,8 @@ export class BrowserClient {
   getBackingPositionMs() {
     const position = Atomics.load(this.#shared.backingPosition, 0);
     if (position < 0) return null;
-    const { outputMs } = this.#device.latency.getLatency();
-    return Math.max(0, (1000 * position) / SAMPLE_RATE_HZ - outputMs);
+    const { outputLatencyMs } = this.#session.status.echo;
+    return Math.max(0, (1000 * position) / SAMPLE_RATE_HZ - outputLatencyMs);
   }
 
   /** @param {AudioBuffer | null} track */
@@ -135,13 +139,13 @@ export class BrowserClient {
       throw new CuckooError("conflict", `audioContext is ${this.audioContext.state}`);
     }
     await this.#session.sendRequest({ type: "calibrate" });
-    return this.#device.latency.getTiming();
+    return this.#getTiming();
   }
 
   /** @param {number} offsetMs */
   setTimingOffset(offsetMs) {
-    checkNumber("offsetMs", offsetMs, -MAX_LATENCY_MS, MAX_LATENCY_MS);
-    this.#device.latency.offsetMs = offsetMs;
+    this.#offsetMs = checkNumber("offsetMs", offsetMs, -MAX_OFFSET_MS, MAX_OFFSET_MS);
+    this.#session.postMessage({ type: "setTimingOffset", offsetMs });
     this.#updateTiming();
   }
 
@@ -227,7 +231,7 @@ export class BrowserClient {
     } else if (message.type === "spoolError") {
       this.#emitEvent("spoolError", decodeError(message.error));
     } else if (message.type === "deviceError") {
-      this.#device.latency.recordDisturbance("underrun");
+      this.#recordDisturbance("underrun");
       this.#emitEvent("deviceError", decodeError(message.error));
     } else if (message.type === "ended") {
       this.#device.close();
@@ -256,9 +260,25 @@ export class BrowserClient {
     return this.#room;
   }
 
+  /** @param {"underrun" | "device_changed"} reason */
+  #recordDisturbance(reason) {
+    if (this.#latencySource !== "not_calibrated") this.#latencySource = reason;
+  }
+
+  /** @returns {Timing} */
+  #getTiming() {
+    const { isVerified, inputLatencyMs, outputLatencyMs, unverifiedFromMs } =
+      this.#session.status.echo;
+    const offsetMs = this.#offsetMs;
+    const reason = isVerified ? null : offsetMs === 0 ? this.#latencySource : "set_by_app";
+    const roundTripMs = inputLatencyMs + outputLatencyMs;
+    return { isVerified, reason, roundTripMs, offsetMs, unverifiedFromMs };
+  }
+
   #updateTiming() {
-    this.#device.updateLatency(this.#shared, this.#session.status.echo);
-    const timing = this.#device.latency.getTiming();
+    this.#device.updateLatency(this.#shared);
+    if (this.#session.status.echo.isMeasuring) this.#latencySource = "not_measured";
+    const timing = this.#getTiming();
     if (timing.reason === this.#timingReason) return;
     this.#timingReason = timing.reason;
     this.#emitEvent("timing", timing);

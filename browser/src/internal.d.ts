@@ -3,16 +3,6 @@
 /** JSON with a "type". src/client/wasm/browser_client.cpp reads and writes the fields. */
 export type Message = Record<string, any>;
 
-/** The "echo" of a "status": what the module measures of the output in the microphone. */
-export interface EchoStatus {
-  isVerified: boolean;
-  /** Null unless it is being measured now. */
-  roundTripMs: number | null;
-  unverifiedFromMs: number | null;
-  leakGainDb: number | null;
-  voiceGainDb: number;
-}
-
 /** Of src/client/wasm/exports.cpp. */
 export interface ModuleExports {
   __wasm_call_ctors(): void;
@@ -42,6 +32,7 @@ export interface SharedState {
   isMuted: Int32Array;
   /** Since the last audio callback, because a mute can begin and end between two. */
   wasMuted: Int32Array;
+  /** The browser's figures. */
   inputLatencyUs: Int32Array;
   outputLatencyUs: Int32Array;
   /** In samples at 48 kHz, or -1. */

@@ -9,11 +9,6 @@ namespace cuckoo::client {
 /// computed from a sample count, so no rounding error accumulates. Allocates only when constructed.
 class RateConverter {
  public:
-  /// Of each direction, in samples at its source rate.
-  static constexpr double kDelaySamples = audio::Interpolator::kRadius;
-  static constexpr DeviceLatency kFilterLatency{from_seconds(kDelaySamples / kConvertedSampleRate),
-                                                audio::from_samples(kDelaySamples)};
-
   /// Calls `process_block(latency, input, output)` once, with the block at kSampleRate and with the
   /// filters' delays added to `latency`. `input` has 1 to kMaxBlockSamples samples, and may alias
   /// `output`, which holds one or two interleaved channels.
@@ -22,13 +17,15 @@ class RateConverter {
     const std::span<const float> converted_input = convert_input(input);
     const size_t channel_count = output.size() / input.size();
     const auto converted_output = std::span(output_).first(converted_input.size() * channel_count);
-    latency.input += kFilterLatency.input;
-    latency.output += kFilterLatency.output;
+    latency.input += from_seconds(kDelaySamples / kConvertedSampleRate);
+    latency.output += audio::from_samples(kDelaySamples);
     process_block(latency, converted_input, converted_output);
     convert_output(converted_output, channel_count, output);
   }
 
  private:
+  /// Of each direction, in samples at its source rate.
+  static constexpr double kDelaySamples = audio::Interpolator::kRadius;
   static constexpr int64_t kRingCapacity = int64_t{2} * kMaxBlockSamples;
 
   std::span<const float> convert_input(std::span<const float> input);

@@ -4,9 +4,8 @@ import fs from "node:fs";
 import http from "node:http";
 import path from "node:path";
 
-import { chromium } from "playwright-core";
-
 import { Cluster, runProgram, waitUntil } from "../system/cluster.js";
+import { launchChromium } from "./browsers.js";
 
 const PACKAGE_FILE = path.resolve("build/browser/cuckoo-stage-client.tgz");
 const MIXER_IDS = ["mixer-0", "mixer-1", "mixer-2"];
@@ -74,13 +73,13 @@ class Tab {
   }
 }
 
-/** A cluster with one room, Chromium, and a web app on another origin than the API. */
+/** A cluster with one room, a browser, and a web app on another origin than the API. */
 export class BrowserFixture {
   cluster = new Cluster();
   projectDirectory = `${this.cluster.directory}/app`;
   #pageErrors = [];
 
-  static async start(testContext, { browserArguments = [] } = {}) {
+  static async start(testContext, { browserArguments, launchBrowser = launchChromium } = {}) {
     const interfaces = fs.readFileSync("/proc/net/dev", "utf8");
     assert.doesNotMatch(interfaces, /^ *(eth|en|wl)/m, "run this with scripts/test-browser");
     const fixture = new BrowserFixture();
@@ -88,14 +87,7 @@ export class BrowserFixture {
     await Promise.all([fixture.cluster.start(), createProject(fixture.projectDirectory)]);
     fixture.server = await serveDirectory(fixture.projectDirectory);
     fixture.pageOrigin = `http://localhost:${fixture.server.address().port}`;
-    fixture.browser = await chromium.launch({
-      executablePath: (await runProgram("which", ["chromium"])).stdout.trim(),
-      args: [
-        ...["--disable-gpu", "--no-proxy-server", "--autoplay-policy=no-user-gesture-required"],
-        "--use-fake-device-for-media-stream",
-        ...browserArguments,
-      ],
-    });
+    fixture.browser = await launchBrowser({ browserArguments });
     const clientConfig = fs.readFileSync(`${fixture.cluster.directory}/data/client.toml`, "utf8");
     fixture.coordinators = clientConfig.match(/http:[^"']+/g);
     fixture.roomId = (await fixture.cluster.callApi("POST", "/v1/rooms", {})).room_id;

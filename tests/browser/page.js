@@ -62,6 +62,15 @@ window.app = {
     return this.client.setBacking(track);
   },
 
+  async stallAudioThread(durationMs) {
+    const { audioContext } = this.client;
+    const source = `registerProcessor("stall", class extends AudioWorkletProcessor {
+      process() { for (const end = Date.now() + ${durationMs}; Date.now() < end; ); } });`;
+    const url = URL.createObjectURL(new Blob([source], { type: "text/javascript" }));
+    await audioContext.audioWorklet.addModule(url);
+    new AudioWorkletNode(audioContext, "stall").connect(audioContext.destination);
+  },
+
   /** Returns the code of the CuckooError with which `promise` rejects. */
   getErrorCode: (promise) =>
     promise.then(

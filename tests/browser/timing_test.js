@@ -1,36 +1,14 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 
-import { LatencyTracker } from "../../browser/src/latency_tracker.js";
 import { waitUntil } from "../system/cluster.js";
 import { measureBeat } from "./beat.js";
 import { BrowserFixture } from "./fixture.js";
 
 const LOOP_DELAY_MS = 180;
 
-test("the latency is the last measurement or the browser's figure, plus the offset", () => {
-  const tracker = new LatencyTracker();
-  const recordEcho = (roundTripMs, isVerified = false) =>
-    tracker.recordEcho({ roundTripMs, isVerified, unverifiedFromMs: null }, true);
-  const getTiming = () => [tracker.getTiming().reason, tracker.getTiming().roundTripMs];
-  tracker.setReportedLatency({ inputMs: 10, outputMs: 40 });
-  tracker.recordDisturbance("underrun");
-  assert.deepEqual(getTiming(), ["not_calibrated", 50]);
-
-  recordEcho(30);
-  assert.deepEqual(getTiming(), ["not_measured", 30]);
-  assert.deepEqual(tracker.getLatency(), { inputMs: 0, outputMs: 30 });
-  recordEcho(31, true);
-  assert.deepEqual(getTiming(), [null, 30]);
-  recordEcho(null);
-  tracker.recordDisturbance("underrun");
-  assert.deepEqual(getTiming(), ["underrun", 30]);
-
-  recordEcho(900);
-  assert.deepEqual(tracker.getLatency(), { inputMs: 500, outputMs: 400 });
-  tracker.offsetMs = -20;
-  assert.deepEqual(getTiming(), ["set_by_app", 880]);
-});
+/** A cycle in the graph adds up to one block of 128 samples, and converting the rate 0.7 ms. */
+const isLoopDelay = (roundTripMs, delayMs) => Math.abs(roundTripMs - delayMs - 2) < 2.5;
 
 /** Waits until the tab has verified its timing, with a loop of `delayMs`, for 500 ms of the song. */
 async function waitForVerifiedTiming(tab, delayMs) {
@@ -40,8 +18,7 @@ async function waitForVerifiedTiming(tab, delayMs) {
       client.getStatus(),
       client.getBackingPositionMs(),
     ]);
-    // A cycle in the graph adds up to one block of 128 samples.
-    const isVerified = timing.isVerified && Math.abs(timing.roundTripMs - delayMs - 1.5) < 2;
+    const isVerified = timing.isVerified && isLoopDelay(timing.roundTripMs, delayMs);
     startMs = isVerified ? (startMs ?? positionMs) : null;
     return startMs !== null && positionMs > Math.max(startMs, 1500) + 500;
   });
@@ -57,7 +34,7 @@ for (const sampleRate of [48000, 44100]) {
       tab.evaluate((app, delayMs) => (app.loop.delayTime.value = delayMs / 1000), delayMs);
     assert.equal((await tab.getStatus()).timing.reason, "not_calibrated");
     const { roundTripMs } = await tab.evaluate((app) => app.client.calibrate());
-    assert.ok(Math.abs(roundTripMs - LOOP_DELAY_MS - 1.5) < 2, `measured ${roundTripMs} ms`);
+    assert.ok(isLoopDelay(roundTripMs, LOOP_DELAY_MS), `measured ${roundTripMs} ms`);
 
     await tab.evaluate((app) => app.setBackingNoise(120).then(() => app.client.play()));
     await waitForVerifiedTiming(tab, LOOP_DELAY_MS);
@@ -78,6 +55,11 @@ for (const sampleRate of [48000, 44100]) {
     );
     const shiftMs = frames.find(({ offsetMs }) => Math.abs(offsetMs - 30) < 2).positionMs;
     assert.ok(verifiedFrames[0].positionMs < shiftMs && verifiedFrames.at(-1).positionMs > shiftMs);
+
+    // In the silence after the take, only the hint can tell of a stall.
+    await waitUntil(async () => !(await tab.getStatus()).timing.isVerified);
+    await tab.evaluate((app) => app.stallAudioThread(150));
+    await waitUntil(async () => (await tab.getStatus()).timing.reason === "underrun");
   });
 }
 
@@ -92,12 +74,12 @@ test("without a loop, the status and the take say from where the timing is unver
   assert.deepEqual([timing.isVerified, timing.reason], [false, "not_calibrated"]);
   assert.deepEqual(leak, { isDetected: false, gainDb: null, voiceGainDb: 0 });
 
-  const corrected = await tab.evaluate(({ client }) => {
-    client.setTimingOffset(25);
-    return client.getStatus().timing;
+  await tab.evaluate((app) => app.client.setTimingOffset(25));
+  const corrected = await waitUntil(async () => {
+    const status = await tab.getStatus();
+    return Math.abs(status.timing.roundTripMs - timing.roundTripMs - 25) < 0.01 && status.timing;
   });
   assert.deepEqual([corrected.reason, corrected.offsetMs], ["set_by_app", 25]);
-  assert.ok(Math.abs(corrected.roundTripMs - timing.roundTripMs - 25) < 0.01);
   await tab.evaluate((app) => app.client.stop());
 
   const { headphones, native } = (await fixture.waitForTake(room.takeId)).stemsByName;

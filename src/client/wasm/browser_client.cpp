@@ -10,11 +10,21 @@ namespace {
 
 constexpr Duration kStatusInterval = 50ms;
 constexpr Duration kConnectedTimeout = 1s;
-/// 2.6 s: the longest round trip, the windows of a measurement, and three for an underrun.
-constexpr int kMaxCalibrationWindowCount = 10;
 
 Json encode_message(const google::protobuf::Message& message) {
   return Json::parse(api::format_json(message));
+}
+
+Json encode_echo_status(const echo::EchoStatus& status) {
+  const std::optional<Stamp> stamp = status.first_unverified_stamp;
+  return {{"isVerified", status.is_timing_verified},
+          {"isMeasuring", status.is_measuring},
+          {"inputLatencyMs", to_milliseconds(status.latency.input)},
+          {"outputLatencyMs", to_milliseconds(status.latency.output)},
+          {"unverifiedFromMs",
+           stamp ? Json(to_milliseconds(kFrameDuration * stamp->frame_index)) : Json()},
+          {"leakGainDb", status.leak_gain ? Json(20 * std::log10(*status.leak_gain)) : Json()},
+          {"voiceGainDb", 20 * std::log10(status.voice_gain)}};
 }
 
 void post_result(uint32_t request_id, const Status& status) {
@@ -39,7 +49,14 @@ void BrowserClient::receive_message(HostMessage message) {
   } else if (type == "command") {
     send_command(fields);
   } else if (type == "calibrate") {
-    start_calibration(fields.at("requestId"));
+    audio_->get_monitored_path().calibrate().then(
+        [this, request_id = fields.at("requestId").get<uint32_t>()](const Status& status) {
+          post_status();
+          post_result(request_id, status);
+        });
+  } else if (type == "setTimingOffset") {
+    audio_->get_monitored_path().set_timing_offset(
+        from_milliseconds(fields.at("offsetMs").get<double>()));
   } else if (type == "setDataSaver") {
     if (client_) client_->get_session().set_data_saver(fields.at("isEnabled"));
   } else if (type == "leave") {
@@ -60,7 +77,7 @@ Time BrowserClient::poll() {
   loop_.run_due_timers();
   const std::optional<Time> next_frame_time =
       client_ ? audio_->get_path().exchange_with(*client_, loop_.now()) : std::nullopt;
-  if (audio_) analyze_echo();
+  if (audio_) audio_->get_monitored_path().poll(client_ ? &*client_ : nullptr);
   return std::min(loop_.get_next_timer_time(), next_frame_time.value_or(Time::max()));
 }
 
@@ -105,64 +122,6 @@ void BrowserClient::close_client() {
   sockets_.close_sockets();
 }
 
-void BrowserClient::analyze_echo() {
-  for (auto& windows = audio_->get_echo_windows(); windows.get_front() != nullptr; windows.pop()) {
-    echo_monitor_.analyze_window(*windows.get_front());
-    if (calibration_) advance_calibration();
-  }
-}
-
-void BrowserClient::start_calibration(uint32_t request_id) {
-  if (calibration_) {
-    return post_result(request_id, Error{ErrorCode::kConflict, "a calibration is already running"});
-  }
-  calibration_ = {request_id};
-  audio_->set_probe_enabled(true);
-}
-
-void BrowserClient::advance_calibration() {
-  Status status;
-  if (client_ && client_->get_session().get_room_state().playback() == pb::PLAYBACK_PLAYING) {
-    status = Error{ErrorCode::kConflict, "a calibration cannot run while a song plays"};
-  } else if (!echo_monitor_.get_round_trip()) {
-    if (++calibration_->window_count < kMaxCalibrationWindowCount) return;
-    status = Error{ErrorCode::kNotFound,
-                   "the microphone does not hear the output at a constant latency of at most "
-                   "1000 ms: raise the volume, or hold a headphone to the microphone"};
-  }
-  audio_->set_probe_enabled(false);
-  post_status();
-  post_result(std::exchange(calibration_, {})->request_id, status);
-}
-
-float BrowserClient::get_voice_gain() {
-  if (!client_ || !client_->get_timing().is_singer) return 1;
-  const session::Session& session = client_->get_session();
-  float room_gain = 0;
-  for (const pb::Member& member : session.get_room_state().members()) {
-    if (member.id() != session.get_member().id() && member.role() != pb::ROLE_LISTENER &&
-        !member.is_muted())
-      room_gain += std::pow(10.0F, member.gain_db() / 20);
-  }
-  return echo_monitor_.get_voice_gain(room_gain);
-}
-
-Json BrowserClient::encode_echo_status() {
-  const std::optional<Duration> round_trip = echo_monitor_.get_round_trip();
-  const std::optional<float> leak_gain = echo_monitor_.get_leak_gain();
-  const std::optional<Stamp> stamp = echo_monitor_.get_first_unverified_stamp();
-  const bool is_in_take =
-      stamp && client_ &&
-      stamp->take_number == client_->get_session().get_room_state().take_number();
-  return {{"isVerified", echo_monitor_.is_timing_verified()},
-          {"roundTripMs",
-           round_trip ? Json(to_milliseconds(*round_trip - audio_->get_filter_latency())) : Json()},
-          {"unverifiedFromMs",
-           is_in_take ? Json(to_milliseconds(kFrameDuration * stamp->frame_index)) : Json()},
-          {"leakGainDb", leak_gain ? Json(20 * std::log10(*leak_gain)) : Json()},
-          {"voiceGainDb", 20 * std::log10(get_voice_gain())}};
-}
-
 void BrowserClient::post_status() {
   const spool::SpoolStatus spool = spool_->get_status();
   const session::AudioReport& audio = audio_->get_path().get_audio_report();
@@ -186,7 +145,7 @@ void BrowserClient::post_status() {
   post_to_host({{"type", "status"},
                 {"seatLevelsDb", seat_levels_db},
                 {"link", link},
-                {"echo", encode_echo_status()},
+                {"echo", encode_echo_status(audio_->get_monitored_path().get_status())},
                 {"spool",
                  {{"savedFrameCount", spool.totals.saved_count},
                   {"unsavedFrameCount", spool.unsaved_count},
@@ -199,7 +158,6 @@ void BrowserClient::post_status() {
 }
 
 void BrowserClient::post_status_periodically() {
-  audio_->set_voice_gain(get_voice_gain());
   post_status();
   loop_.schedule_after(kStatusInterval, [this] { post_status_periodically(); });
 }

@@ -1,6 +1,5 @@
 #pragma once
 
-#include "client/echo/echo_monitor.h"
 #include "client/wasm/host_http_client.h"
 #include "client/wasm/host_sockets.h"
 #include "client/wasm/host_spool_storage.h"
@@ -20,22 +19,11 @@ class BrowserClient final : private client::ClientObserver {
   WorkletAudio& get_audio() { return *audio_; }
 
  private:
-  struct Calibration {
-    uint32_t request_id = 0;
-    int window_count = 0;
-  };
-
   void start_spool(const Json& fields);
   void join_room(const std::string& ticket);
   void send_command(const Json& fields);
   /// Stops capturing at once, and writes where each take's capture ended.
   void close_client();
-  void analyze_echo();
-  void start_calibration(uint32_t request_id);
-  /// Answers the running calibration, if its outcome is known.
-  void advance_calibration();
-  [[nodiscard]] float get_voice_gain();
-  [[nodiscard]] Json encode_echo_status();
   void post_status();
   void post_status_periodically();
 
@@ -44,7 +32,7 @@ class BrowserClient final : private client::ClientObserver {
   void on_late_event(const pb::RoomEvent& event, Duration lateness) override;
   void on_clock_sample(const session::ClockSample& sample) override { clock_sample_ = sample; }
   void on_frame_captured(const client::CaptureReport& frame) override {
-    echo_monitor_.record_frame(frame);
+    audio_->get_monitored_path().record_frame(frame);
   }
   void on_device_error(const Error& error) override;
   void on_spool_error(const Error& error) override;
@@ -64,10 +52,6 @@ class BrowserClient final : private client::ClientObserver {
   std::optional<WorkletAudio> audio_;
   std::optional<client::Client> client_;
   std::optional<session::ClockSample> clock_sample_;
-  echo::EchoMonitor echo_monitor_{[this](Stamp stamp) {
-    if (client_) client_->get_session().mark_timing_verified(stamp);
-  }};
-  std::optional<Calibration> calibration_;
 };
 
 }  // namespace cuckoo::wasm

@@ -1,0 +1,131 @@
+#include "client/echo/monitored_path.h"
+
+namespace cuckoo::echo {
+namespace {
+
+/// The longest round trip, the windows of a measurement, and three for an underrun.
+constexpr int kMaxCalibrationWindowCount = 10;
+/// A correction fades the voice for 4 ms, so during a song a smaller error is left as it is.
+constexpr Duration kMinSongCorrection = 2ms;
+constexpr Duration kReverberationTime = 200ms;
+
+/// The sum of the gains of the voices that this member hears, or 0 if the room does not hear it.
+float compute_room_gain(const session::Session& session) {
+  const pb::Member& self = session.get_member();
+  if (self.role() == pb::ROLE_LISTENER) return 0;
+  float room_gain = 0;
+  for (const pb::Member& member : session.get_room_state().members()) {
+    if (member.id() != self.id() && member.role() != pb::ROLE_LISTENER && !member.is_muted())
+      room_gain += std::pow(10.0F, member.gain_db() / 20);
+  }
+  return room_gain;
+}
+
+}  // namespace
+
+bool MonitoredPath::process_block(Time callback_time, client::DeviceLatency reported_latency,
+                                  std::span<const float> input, std::span<float> output) {
+  reported_input_latency_ = reported_latency.input;
+  reported_output_latency_ = reported_latency.output;
+  const client::DeviceLatency latency = choose_latency(reported_latency);
+  const bool is_talking = !path_.get_backing_position().is_in_song();
+  const bool plays_probe = is_talking && is_probe_enabled_;
+  probe_age_ =
+      plays_probe ? 0ns : probe_age_ + audio::from_samples(static_cast<double>(input.size()));
+  const bool has_probe_echo =
+      is_talking && probe_age_ < latency.input + latency.output + kReverberationTime;
+  std::array<client::SongPosition, 1> positions;
+  path_.set_voice_gain(voice_gain_);
+  const bool has_captured = path_.process_block(
+      callback_time, latency, has_probe_echo ? std::span(silence_).first(input.size()) : input,
+      output, positions);
+  if (plays_probe) add_probe(output);
+  recorder_.record_block(latency, input, output);
+  return has_captured;
+}
+
+// Only the sum places the voice, so the reported output latency is kept where it fits.
+client::DeviceLatency MonitoredPath::choose_latency(client::DeviceLatency reported) const {
+  constexpr Duration kMax = client::kMaxDeviceLatency;
+  const Duration measured = measured_round_trip_;
+  const Duration base = measured == kNotMeasured ? reported.input + reported.output : measured;
+  const Duration sum = std::clamp(base + offset_.load(), Duration(), 2 * kMax);
+  const Duration output = std::clamp(reported.output, sum - kMax, std::min(sum, kMax));
+  return {sum - output, output};
+}
+
+// Noise at -26 dBFS, which falls by 6 dB an octave above 1 kHz.
+void MonitoredPath::add_probe(std::span<float> output) {
+  for (size_t i = 0; i < output.size(); ++i) {
+    if (i % 2 == 0) {
+      const auto white_sample = static_cast<float>(0.68 * (probe_random_.draw_fraction() - 0.5));
+      probe_sample_ += (white_sample - probe_sample_) / 8;
+    }
+    output[i] = audio::sanitize_sample(output[i] + probe_sample_);
+  }
+}
+
+void MonitoredPath::poll(client::Client* client) {
+  session::Session* session = client != nullptr ? &client->get_session() : nullptr;
+  const pb::RoomState& state =
+      session != nullptr ? session->get_room_state() : pb::RoomState::default_instance();
+  const bool is_playing = state.playback() == pb::PLAYBACK_PLAYING;
+  take_number_ = state.take_number();
+  SpscQueue<Window>& windows = recorder_.get_windows();
+  while (const Window* window = windows.get_front()) {
+    monitor_.analyze_window(*window);
+    windows.pop();
+    adopt_round_trip(is_playing);
+    if (calibration_) advance_calibration(is_playing);
+  }
+  for (const Stamp stamp : std::exchange(verified_stamps_, {})) {
+    if (session != nullptr) session->mark_timing_verified(stamp);
+  }
+  voice_gain_ = monitor_.get_voice_gain(session != nullptr ? compute_room_gain(*session) : 0);
+}
+
+void MonitoredPath::adopt_round_trip(bool is_playing) {
+  const std::optional<Duration> round_trip = monitor_.get_round_trip();
+  const Duration previous = measured_round_trip_;
+  if (round_trip && (!is_playing || previous == kNotMeasured ||
+                     std::chrono::abs(*round_trip - previous) >= kMinSongCorrection))
+    measured_round_trip_ = *round_trip;
+}
+
+Future<Status> MonitoredPath::calibrate() {
+  const Promise<Status> result;
+  if (calibration_) {
+    result.resolve(Error{ErrorCode::kConflict, "a calibration is already running"});
+  } else {
+    calibration_ = {result};
+    is_probe_enabled_ = true;
+  }
+  return result.get_future();
+}
+
+void MonitoredPath::advance_calibration(bool is_playing) {
+  Status status;
+  if (is_playing) {
+    status = Error{ErrorCode::kConflict, "a calibration cannot run while a song plays"};
+  } else if (!monitor_.get_round_trip()) {
+    if (++calibration_->window_count < kMaxCalibrationWindowCount) return;
+    status = Error{ErrorCode::kNotFound,
+                   "the microphone does not hear the output at a constant latency of at most "
+                   "1000 ms: raise the volume, or hold a headphone to the microphone"};
+  }
+  is_probe_enabled_ = false;
+  std::exchange(calibration_, {})->result.resolve(status);
+}
+
+EchoStatus MonitoredPath::get_status() const {
+  const std::optional<Stamp> stamp = monitor_.get_first_unverified_stamp();
+  return {
+      .is_timing_verified = monitor_.is_timing_verified(),
+      .is_measuring = monitor_.get_round_trip().has_value(),
+      .latency = choose_latency({reported_input_latency_, reported_output_latency_}),
+      .first_unverified_stamp = stamp && stamp->take_number == take_number_ ? stamp : std::nullopt,
+      .leak_gain = monitor_.get_leak_gain(),
+      .voice_gain = voice_gain_};
+}
+
+}  // namespace cuckoo::echo

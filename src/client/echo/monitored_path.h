@@ -1,0 +1,84 @@
+#pragma once
+
+#include "base/random.h"
+#include "client/audio_path.h"
+#include "client/echo/echo_monitor.h"
+
+namespace cuckoo::echo {
+
+struct EchoStatus {
+  /// See EchoMonitor.
+  bool is_timing_verified = false;
+  /// The newest windows gave a round trip.
+  bool is_measuring = false;
+  /// What the audio thread uses: the last measurement or else the reported latency, and the offset.
+  client::DeviceLatency latency;
+  /// Of the current take.
+  std::optional<Stamp> first_unverified_stamp;
+  std::optional<float> leak_gain;
+  float voice_gain = 1;
+};
+
+/// An AudioPath on a device whose latency can change unnoticed, and whose output can reach its
+/// input. It follows the measured round trip, tells the session which frames are verified, and
+/// keeps the room from howling. The session needs require_timing_verification().
+class MonitoredPath {
+ public:
+  /// `path` must outlive it.
+  explicit MonitoredPath(client::AudioPath& path) : path_(path) {}
+
+  /// Audio thread: as AudioPath::process_block(). `output` is stereo, and does not alias `input`.
+  bool process_block(Time callback_time, client::DeviceLatency reported_latency,
+                     std::span<const float> input, std::span<float> output);
+
+  /// Any thread: corrects the round trip by ear. More moves the voice earlier.
+  void set_timing_offset(Duration offset) { offset_ = offset; }
+
+  /// Network thread: call it from ClientObserver::on_frame_captured().
+  void record_frame(const client::CaptureReport& frame) { monitor_.record_frame(frame); }
+  /// Network thread: call it after AudioPath::exchange_with(), and at least every 250 ms. `client`
+  /// is null outside a room.
+  void poll(client::Client* client);
+  /// Network thread: plays noise, which the room does not hear, until the round trip is measured.
+  /// Fails with kNotFound after 2.6 s, and with kConflict during a song or another calibration.
+  Future<Status> calibrate();
+  /// Network thread: as of the last poll().
+  [[nodiscard]] EchoStatus get_status() const;
+
+ private:
+  struct Calibration {
+    Promise<Status> result;
+    int window_count = 0;
+  };
+
+  static constexpr Duration kNotMeasured = Duration::min();
+
+  [[nodiscard]] client::DeviceLatency choose_latency(client::DeviceLatency reported) const;
+  void add_probe(std::span<float> output);
+  void adopt_round_trip(bool is_playing);
+  void advance_calibration(bool is_playing);
+
+  client::AudioPath& path_;
+  EchoRecorder recorder_;
+  std::atomic<Duration> measured_round_trip_ = kNotMeasured;
+  std::atomic<Duration> offset_{};
+  std::atomic<Duration> reported_input_latency_{};
+  std::atomic<Duration> reported_output_latency_{};
+  std::atomic<float> voice_gain_ = 1;
+  std::atomic<bool> is_probe_enabled_ = false;
+
+  // The audio thread's.
+  const std::array<float, client::kMaxConvertedBlockSamples> silence_{};
+  SeededRandom probe_random_{1};
+  float probe_sample_ = 0;
+  /// Since the last sample of the probe.
+  Duration probe_age_ = 1h;
+
+  // The network thread's.
+  std::vector<Stamp> verified_stamps_;
+  EchoMonitor monitor_{[this](Stamp stamp) { verified_stamps_.push_back(stamp); }};
+  std::optional<Calibration> calibration_;
+  uint32_t take_number_ = 0;
+};
+
+}  // namespace cuckoo::echo
