@@ -3,6 +3,7 @@
 #include "base/log.h"
 #include "mixer/commands/command_rules.h"
 #include "mixer/commands/record_erasure.h"
+#include "mixer/commands/unsettled_captures.h"
 #include "mixer/link_report.h"
 #include "protocol/record_users.h"
 #include "protocol/take_timeline.h"
@@ -100,9 +101,12 @@ Future<Result<pb::RoomEvent>> RoomController::propose_command(
     return await_saved_windows(
         fence_keeper_->propose_event({decide_change, limit, command_id, is_from_member}));
   }
-  return log_->propose_event(
-      [decide, limit](const pb::RoomRecord& record) { return limit(decide(record)); }, command_id,
-      is_from_member, request.cancels_join());
+  const auto proposal = [this, decide, limit](const pb::RoomRecord& record) {
+    return limit(check_capture_limit(
+        record, get_tick_at(get_room_time()),
+        [&] { return window_saver_->has_saved_windows(record); }, decide(record)));
+  };
+  return log_->propose_event(proposal, command_id, is_from_member, request.cancels_join());
 }
 
 Future<Result<pb::RoomEvent>> RoomController::await_saved_windows(
@@ -318,9 +322,11 @@ bool RoomController::awaits_first_standby() const {
 
 bool RoomController::awaits_members() const {
   return get_room_time() < member_lease_end_ &&
-         std::ranges::any_of(get_state().members(), [this](const pb::Member& member) {
-           return !snapshot_.seats.at(member.seat_index()).silence;
-         });
+         std::ranges::any_of(
+             get_state().members(),
+             [this](const pb::Member& member) {
+               return !snapshot_.seats.at(member.seat_index()).silence;
+             });
 }
 
 void RoomController::set_epoch(protocol::Epoch epoch) {

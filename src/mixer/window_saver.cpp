@@ -1,5 +1,7 @@
 #include "mixer/window_saver.h"
 
+#include <algorithm>
+
 #include "base/log.h"
 #include "mixer/commands/room_record.h"
 #include "mixer/commands/unsettled_captures.h"
@@ -21,6 +23,14 @@ bool WindowSaver::save_windows(const pb::RoomRecord& record) {
     if (!is_saving_ && find_open_take(record, take.number()) == nullptr) revise_take(take);
   }
   return is_saved;
+}
+
+bool WindowSaver::has_saved_windows(const pb::RoomRecord& record) const {
+  return std::ranges::all_of(record.unsettled_captures(), [&](const auto& capture) {
+    return capture.change_tick() == 0 ||
+           saved_descriptions_.contains(
+               describe_windows(record.state().room_id(), capture).SerializeAsString());
+  });
 }
 
 Detached WindowSaver::revise_take(pb::TakeDescription take) {

@@ -14,6 +14,8 @@ class WindowSaver : public std::enable_shared_from_this<WindowSaver> {
 
   /// Starts the next save that `record` needs. Returns true if it needs none.
   bool save_windows(const pb::RoomRecord& record);
+  /// True if the stores have every changed window of `record`.
+  [[nodiscard]] bool has_saved_windows(const pb::RoomRecord& record) const;
 
  private:
   Detached revise_take(pb::TakeDescription take);

@@ -1,5 +1,6 @@
 #include "mixer/commands/capture_fences.h"
 
+#include "mixer/commands/capture_windows.h"
 #include "mixer/commands/test_record.h"
 
 namespace cuckoo::mixer {
@@ -64,6 +65,39 @@ TEST_F(UnsettledCaptureTest, OutlastsAResumption) {
   time_out_seat("ana");
   ASSERT_TRUE(resume_instance("ana", 1));
   EXPECT_EQ(list_fences_of_mute().size(), 1);
+}
+
+TEST_F(UnsettledCaptureTest, IsNeverDroppedWhileAMuteCanChangeIt) {
+  for (int count = 1; count < 64; ++count) seal_take(record_take(), false);
+  EXPECT_TRUE(send_command(pb::COMMAND_PLAY).has_error(ErrorCode::kConflict));
+  EXPECT_EQ(list_fences_of_mute().size(), 64);
+  tick = record.unsettled_captures(0).song_end_tick() + 50;
+  seal_take(record_take(), false);
+  EXPECT_EQ(record.unsettled_captures_size(), 64);
+  EXPECT_NE(record.unsettled_captures(0).take_number(), first_take_number);
+}
+
+TEST_F(UnsettledCaptureTest, IsNeverDroppedBeforeTheStoresHaveItsEnd) {
+  for (int count = 1; count < 64; ++count) seal_take(record_take(), false);
+  ASSERT_TRUE(send_command(pb::COMMAND_REMOVE, "ana"));
+  are_windows_saved = false;
+  EXPECT_TRUE(send_command(pb::COMMAND_PLAY).has_error(ErrorCode::kUnavailable));
+  are_windows_saved = true;
+  EXPECT_TRUE(send_command(pb::COMMAND_PLAY));
+  EXPECT_EQ(record.unsettled_captures_size(), 0);
+}
+
+TEST_F(UnsettledCaptureTest, KeepsEveryMuteOrRefusesTheUnmute) {
+  int unmute_count = 0;
+  for (; unmute_count < 3000; ++unmute_count) {
+    ASSERT_TRUE(send_command(pb::COMMAND_SET_MUTED, "ana", true));
+    tick += 100;
+    if (!send_command(pb::COMMAND_SET_MUTED, "ana", false)) break;
+    tick += 100;
+  }
+  EXPECT_EQ(unmute_count, kMaxCaptureGaps + kMaxCaptureGapsAfterStop);
+  EXPECT_EQ(count_capture_gaps(describe_windows(1, record.unsettled_captures(0)).participants(0)),
+            unmute_count);
 }
 
 }  // namespace

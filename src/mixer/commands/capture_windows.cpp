@@ -15,9 +15,6 @@ using protocol::kCaptureSkewTicks;
 constexpr int kMaxWindows = 64;
 /// A singer has no more runs in a take. Only runs that alternate can exceed it.
 constexpr int kMaxRunsPerWindow = 256;
-/// Bounds the record after a take's stop, when unmutes are no longer refused. Later gaps are
-/// admitted.
-constexpr int kMaxRecordedGaps = kMaxCaptureGaps + 100;
 
 pb::CaptureWindow* find_open_window(pb::Participant& participant) {
   return may_be_capturing(participant) ? &*participant.mutable_windows()->rbegin() : nullptr;
@@ -92,8 +89,6 @@ void open_window(pb::Participant& participant, uint64_t instance_id, Tick first_
   if (may_be_capturing(participant)) return;
   auto& windows = *participant.mutable_windows();
   if (!windows.empty()) first_tick = std::max(first_tick, windows.rbegin()->end_tick());
-  if (count_capture_gaps(participant) > kMaxRecordedGaps)
-    windows.rbegin()->set_first_tick(windows.rbegin()[1].end_tick());
   if (windows.size() == kMaxWindows) merge_closest_windows(participant);
   pb::CaptureWindow& window = *windows.Add();
   window.set_instance_id(instance_id);

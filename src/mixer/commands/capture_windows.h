@@ -10,6 +10,8 @@ namespace cuckoo::mixer {
 
 /// Of one singer while a take is recording. Bounds the room's record.
 inline constexpr int kMaxCaptureGaps = 2000;
+/// The further gaps that it may get after the take's stop.
+inline constexpr int kMaxCaptureGapsAfterStop = 100;
 
 /// True if the run has had a singer's seat in the take.
 bool has_declaration(const pb::Participant& participant, uint64_t instance_id);

@@ -115,12 +115,13 @@ TEST_F(CaptureGapLimitTest, UnmutePastTheLimitIsRefusedUntilTheStopAndTheRecordS
   for (int count = 0; count < kMaxCaptureGaps; ++count) ASSERT_TRUE(mute_and_unmute());
   EXPECT_TRUE(mute_and_unmute().has_error(ErrorCode::kConflict));
   ASSERT_TRUE(send_command(pb::COMMAND_STOP));
-  for (int count = 0; count < kMaxCaptureGaps; ++count) ASSERT_TRUE(mute_and_unmute());
+  for (int count = 0; count < kMaxCaptureGapsAfterStop; ++count) ASSERT_TRUE(mute_and_unmute());
+  EXPECT_TRUE(mute_and_unmute().has_error(ErrorCode::kConflict));
   const pb::TakeDescription& take = record.open_takes(0);
   EXPECT_LT(take.ByteSizeLong(), 8000);
   const protocol::CapturePermit permit(take, take.participants(0), 1);
-  for (int index = 0; index < kMaxCaptureGaps; ++index)
-    ASSERT_FALSE(permit.allows_tick(1150 + 200 * index)) << index;
+  for (Tick muted_tick = tick - 50; muted_tick > 1000; muted_tick -= 200)
+    ASSERT_FALSE(permit.allows_tick(muted_tick)) << muted_tick;
 }
 
 TEST_F(CaptureGapLimitTest, UnmutePastTheLimit) {

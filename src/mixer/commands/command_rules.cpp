@@ -12,6 +12,8 @@
 #include "mixer/commands/invitations.h"
 #include "mixer/commands/restrictions.h"
 #include "mixer/commands/room_record.h"
+#include "mixer/commands/unsettled_captures.h"
+#include "protocol/instance_hash.h"
 #include "protocol/record_users.h"
 #include "protocol/ticket.h"
 
@@ -157,13 +159,23 @@ Status check_segment_limit(const pb::RoomRecord& record) {
 }
 
 Status check_capture_gap_limit(const pb::RoomRecord& record, const std::string& user_id) {
-  const pb::TakeDescription* take = find_open_take(record, record.state().take_number());
-  if (take == nullptr) return {};
-  const auto participant =
-      std::ranges::find(take->participants(), user_id, &pb::Participant::user_id);
-  if (participant == take->participants().end() || may_be_capturing(*participant) ||
-      count_capture_gaps(*participant) < kMaxCaptureGaps)
-    return {};
+  bool is_at_limit = false;
+  const auto check_windows = [&](const pb::Participant& participant, bool is_stopped) {
+    is_at_limit |= !may_be_capturing(participant) &&
+                   count_capture_gaps(participant) >=
+                       kMaxCaptureGaps + (is_stopped ? kMaxCaptureGapsAfterStop : 0);
+  };
+  for (const pb::TakeDescription& take : record.open_takes()) {
+    const auto participant =
+        std::ranges::find(take.participants(), user_id, &pb::Participant::user_id);
+    if (participant != take.participants().end() && !take.is_sealing())
+      check_windows(*participant, take.stop_sequence() != 0);
+  }
+  for (const auto& capture : record.unsettled_captures()) {
+    if (protocol::is_instance_of_user(capture, user_id))
+      check_windows(describe_windows(0, capture).participants(0), true);
+  }
+  if (!is_at_limit) return {};
   return make_conflict(
       fmt::format("a singer returns from at most {} mutes and leaves in one take; stop it first",
                   kMaxCaptureGaps));
@@ -239,8 +251,9 @@ bool was_unseated_by_command(const pb::RoomRecord& record, const std::string& us
 }
 
 /// Decides whether a run that does not have the user's seat may take it.
-Status check_instance(const pb::RoomRecord& record, const std::string& user_id,
+Status check_instance(const pb::RoomRecord& record, const pb::TicketClaims& claims,
                       const pb::JoinRequest& join) {
+  const std::string& user_id = claims.user_id();
   const uint64_t current_id = get_current_instance_id(record, user_id);
   const bool has_timed_out = current_id == join.instance_id();
   const bool has_ended = has_instance_ended(record, user_id, join.instance_id());
@@ -250,9 +263,15 @@ Status check_instance(const pb::RoomRecord& record, const std::string& user_id,
     return make_denial("this app instance has ended");
   if (has_timed_out) return {};
   if (join.is_resumption() && current_id != 0) return make_denial(kReplacedMessage);
+  const uint32_t dropped_sequence = get_dropped_instance_sequence(record, user_id);
   // A run that the record does not list may have lost its seat under an earlier release.
-  if (join.is_resumption() && (has_ended || was_unseated_by_command(record, user_id)))
+  if (join.is_resumption() &&
+      (has_ended || dropped_sequence != 0 || was_unseated_by_command(record, user_id)))
     return make_denial("the member has left the room");
+  if (claims.issued_sequence() < dropped_sequence) {
+    return make_denial(
+        "too many app instances have ended in the room since the ticket was issued; get a new one");
+  }
   return record.state().is_closed() ? make_conflict("the room is closed") : Status();
 }
 
@@ -359,7 +378,7 @@ Result<pb::RoomEvent> decide_join(const pb::RoomRecord& record,
     event.set_sequence(seated->join_sequence());
     return event;
   }
-  if (const Status status = check_instance(record, claims.user_id(), request.join()); !status)
+  if (const Status status = check_instance(record, claims, request.join()); !status)
     return status.error();
   if (const Status status = check_guest_join(record, claims); !status) return status.error();
   if (const Status status = check_singer_limits(record, request); !status) return status.error();

@@ -1,6 +1,7 @@
 #include "mixer/commands/former_instances.h"
 
 #include <algorithm>
+#include <array>
 
 #include "protocol/instance_hash.h"
 #include "protocol/room_state.h"
@@ -8,9 +9,65 @@
 namespace cuckoo::mixer {
 namespace {
 
-/// Bounds each list. The oldest entry is dropped.
+/// Of the timed-out runs, and of the ended ones.
 constexpr int kMaxFormerInstances = 256;
 constexpr int kMaxCancellations = 256;
+/// Keeps a user who ends many runs from outdating the tickets of most others.
+constexpr int kUserBucketCount = 64;
+
+uint32_t get_user_bucket(const std::string& user_id) {
+  return protocol::hash_instance(user_id, 0) % kUserBucketCount;
+}
+
+/// Drops the oldest entry of the largest bucket.
+void drop_ended_instance(pb::RoomRecord& record) {
+  auto& entries = *record.mutable_ended_instances();
+  std::array<int, kUserBucketCount> entry_counts{};
+  for (const auto& entry : entries) ++entry_counts.at(entry.user_bucket());
+  const auto oldest = std::ranges::max_element(
+      entries, {}, [&](const auto& entry) { return entry_counts.at(entry.user_bucket()); });
+  record.mutable_dropped_instance_sequences()->Resize(kUserBucketCount, 0);
+  record.set_dropped_instance_sequences(static_cast<int>(oldest->user_bucket()),
+                                        oldest->sequence());
+  entries.erase(oldest);
+}
+
+void add_ended_instance(pb::RoomRecord& record, uint64_t instance_hash, uint32_t user_bucket) {
+  if (record.ended_instances_size() >= kMaxFormerInstances) drop_ended_instance(record);
+  pb::RoomRecord::EndedInstance& entry = *record.add_ended_instances();
+  entry.set_instance_hash(instance_hash);
+  entry.set_sequence(record.state().sequence() + 1);
+  entry.set_user_bucket(user_bucket);
+}
+
+/// True if a command can still change the run's capture windows.
+bool has_capture(const pb::RoomRecord& record, const pb::RoomRecord::TimedOutInstance& entry) {
+  const auto has_run = [&](const auto& runs) {
+    return std::ranges::any_of(
+        runs, [&](const auto& run) { return run.instance_hash() == entry.instance_hash(); });
+  };
+  const auto is_participant = [&](const pb::Participant& participant) {
+    return protocol::is_instance_of_user(entry, participant.user_id());
+  };
+  return has_run(record.unsettled_captures()) || has_run(record.former_clock_runs()) ||
+         std::ranges::any_of(record.open_takes(), [&](const pb::TakeDescription& take) {
+           return std::ranges::any_of(take.participants(), is_participant);
+         });
+}
+
+/// Ends the oldest run without a capture. The limits of takes bound the others.
+void end_timed_out_instance(pb::RoomRecord& record) {
+  auto& entries = *record.mutable_timed_out_instances();
+  const auto oldest =
+      std::ranges::find_if(entries, [&](const auto& entry) { return !has_capture(record, entry); });
+  if (oldest == entries.end()) return;
+  if (oldest->has_user_bucket()) {
+    add_ended_instance(record, oldest->instance_hash(), oldest->user_bucket());
+  } else {
+    record.add_ended_instance_hashes(oldest->instance_hash());
+  }
+  entries.erase(oldest);
+}
 
 bool has_cancellation(const pb::RoomRecord& record, uint64_t cancellation_id) {
   const auto& ids = record.rejected_command_ids();
@@ -24,12 +81,13 @@ auto find_instance_entry(auto& entries, const std::string& user_id) {
 
 void add_timed_out_instance(pb::RoomRecord& record, const pb::Member& member) {
   auto& entries = *record.mutable_timed_out_instances();
-  if (entries.size() >= kMaxFormerInstances) entries.erase(entries.begin());
+  if (entries.size() >= kMaxFormerInstances) end_timed_out_instance(record);
   pb::RoomRecord::TimedOutInstance& entry = *entries.Add();
   entry.set_instance_id(member.instance_id());
   entry.set_instance_hash(protocol::hash_instance(member.user_id(), member.instance_id()));
   entry.set_is_muted(member.is_muted());
   entry.set_gain_db(member.gain_db());
+  entry.set_user_bucket(get_user_bucket(member.user_id()));
 }
 
 }  // namespace
@@ -48,9 +106,8 @@ void update_former_instances(pb::RoomRecord& record, const pb::RoomEvent& event)
   if (kind == pb::COMMAND_LEAVE && command.id() == 0 && member != nullptr)
     return add_timed_out_instance(record, *member);
   if (instance_id == 0 || instance_id == event.member().instance_id()) return;
-  auto& hashes = *record.mutable_ended_instance_hashes();
-  if (hashes.size() >= kMaxFormerInstances) hashes.erase(hashes.begin());
-  hashes.Add(protocol::hash_instance(command.user_id(), instance_id));
+  add_ended_instance(record, protocol::hash_instance(command.user_id(), instance_id),
+                     get_user_bucket(command.user_id()));
 }
 
 const pb::RoomRecord::TimedOutInstance* find_timed_out_instance(const pb::RoomRecord& record,
@@ -62,8 +119,16 @@ const pb::RoomRecord::TimedOutInstance* find_timed_out_instance(const pb::RoomRe
 bool has_instance_ended(const pb::RoomRecord& record, const std::string& user_id,
                         uint64_t instance_id) {
   const auto& hashes = record.ended_instance_hashes();
-  return std::count(hashes.begin(), hashes.end(), protocol::hash_instance(user_id, instance_id)) >
-         0;
+  const uint64_t hash = protocol::hash_instance(user_id, instance_id);
+  return std::count(hashes.begin(), hashes.end(), hash) > 0 ||
+         std::ranges::count(record.ended_instances(), hash,
+                            &pb::RoomRecord::EndedInstance::instance_hash) > 0;
+}
+
+uint32_t get_dropped_instance_sequence(const pb::RoomRecord& record, const std::string& user_id) {
+  return record.dropped_instance_sequences().empty()
+             ? 0
+             : record.dropped_instance_sequences(static_cast<int>(get_user_bucket(user_id)));
 }
 
 uint64_t get_cancellation_id(const std::string& user_id, uint64_t instance_id) {

@@ -17,6 +17,9 @@ const pb::RoomRecord::TimedOutInstance* find_timed_out_instance(const pb::RoomRe
 bool has_instance_ended(const pb::RoomRecord& record, const std::string& user_id,
                         uint64_t instance_id);
 
+/// has_instance_ended() may be false for a run of the user that ended by the returned sequence.
+uint32_t get_dropped_instance_sequence(const pb::RoomRecord& record, const std::string& user_id);
+
 /// The command id of a RoomCommandRequest with cancels_join.
 uint64_t get_cancellation_id(const std::string& user_id, uint64_t instance_id);
 

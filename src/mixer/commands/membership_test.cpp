@@ -29,6 +29,42 @@ TEST_F(InstanceTest, OnlyTheNewestInstanceResumes) {
   }
 }
 
+TEST_F(InstanceTest, DuplicateJoinIsRefusedAfterAnyNumberOfEndedRuns) {
+  pb::RoomJoinRequest ana_join;
+  *ana_join.mutable_claims() = make_claims("ana");
+  ana_join.mutable_join()->set_instance_id(1);
+  pb::RoomJoinRequest ben_join = ana_join;
+  ben_join.mutable_claims()->set_user_id("ben");
+  ASSERT_TRUE(apply_decision(decide_join(record, ben_join)));
+  ASSERT_TRUE(send_command(pb::COMMAND_LEAVE, "ben"));
+  for (uint64_t instance_id = 1; instance_id <= 600; ++instance_id) {
+    ASSERT_TRUE(join_room("ana", instance_id) && send_command(pb::COMMAND_LEAVE, "ana"));
+    ASSERT_TRUE(decide_join(record, ana_join).has_error(ErrorCode::kPermissionDenied));
+    ASSERT_TRUE(decide_join(record, ben_join).has_error(ErrorCode::kPermissionDenied));
+  }
+  // Ana's runs do not outdate Ben's ticket.
+  ben_join.mutable_join()->set_instance_id(2);
+  EXPECT_TRUE(decide_join(record, ben_join));
+  for (int count = 0; count < protocol::kRecentEventCount; ++count)
+    ASSERT_TRUE(send_command(pb::COMMAND_SEEK));
+  EXPECT_FALSE(resume_instance("ana", 1));
+  EXPECT_EQ(record.ended_instances_size(), 256);
+}
+
+TEST_F(InstanceTest, LaterTimeoutsUndoNoMute) {
+  ASSERT_TRUE(join_room("ana", 1) && send_command(pb::COMMAND_SET_MUTED, "ana", true, 1));
+  time_out_seat("ana");
+  ASSERT_TRUE(join_room("ben", 1) && send_command(pb::COMMAND_PLAY));
+  time_out_seat("ben");
+  for (int index = 0; index < 300; ++index) {
+    ASSERT_TRUE(join_room(std::to_string(index), 1, pb::ROLE_LISTENER));
+    time_out_seat(std::to_string(index));
+  }
+  EXPECT_TRUE(resume_instance("ana", 1).has_error(ErrorCode::kPermissionDenied));
+  EXPECT_TRUE(send_command(pb::COMMAND_SET_MUTED, "ben", true));
+  EXPECT_EQ(record.timed_out_instances_size(), 256);
+}
+
 TEST_F(InstanceTest, CopiedInstanceIdDoesNotEndAnotherUsersInstance) {
   ASSERT_TRUE(join_room("ana", 1));
   time_out_seat("ana");

@@ -4,6 +4,7 @@
 
 #include "mixer/commands/command_rules.h"
 #include "mixer/commands/room_record.h"
+#include "mixer/commands/unsettled_captures.h"
 
 namespace cuckoo::mixer {
 
@@ -56,7 +57,9 @@ class RecordTest : public testing::Test {
   }
 
   Result<pb::RoomEvent> send_command(const auto&... arguments) {
-    return apply_decision(decide_command(record, make_request(arguments...)));
+    return apply_decision(check_capture_limit(
+        record, tick, [this] { return are_windows_saved; },
+        decide_command(record, make_request(arguments...))));
   }
 
   void time_out_seat(const std::string& user_id) {
@@ -67,6 +70,7 @@ class RecordTest : public testing::Test {
 
   pb::RoomRecord record = make_room_record(1, {}, {}, {});
   Tick tick = 1000;
+  bool are_windows_saved = true;
   uint64_t last_command_id = 0;
 };
 

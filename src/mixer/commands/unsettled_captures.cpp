@@ -1,17 +1,21 @@
 #include "mixer/commands/unsettled_captures.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
-#include <functional>
 
 #include "mixer/commands/capture_windows.h"
 #include "mixer/commands/former_instances.h"
+#include "protocol/capture.h"
 #include "protocol/instance_hash.h"
+#include "protocol/room_state.h"
 
 namespace cuckoo::mixer {
 namespace {
 
 using UnsettledCapture = pb::RoomRecord::UnsettledCapture;
 
+/// No take begins at this count. The takes that are open then can add theirs.
 constexpr int kMaxUnsettledCaptures = 64;
 
 void update_windows(UnsettledCapture& capture, Tick tick,
@@ -43,11 +47,28 @@ void settle_captures(pb::RoomRecord& record, const std::string& user_id, Tick ti
   }
 }
 
-/// Drops the oldest entry that has settled, or else the oldest.
-void drop_capture(pb::RoomRecord& record) {
+/// False if no event from `tick` on can change which of the capture's frames may be uploaded.
+bool may_change(const UnsettledCapture& capture, Tick tick) {
+  return capture.instance_id() != 0 &&
+         (!capture.has_song_end_tick() ||
+          tick <= capture.song_end_tick() + protocol::kCaptureSkewTicks);
+}
+
+bool drops_captures(const pb::RoomRecord& record, const pb::Command& command) {
+  return command.kind() == pb::COMMAND_PLAY && record.state().take_number() == 0 &&
+         record.unsettled_captures_size() >= kMaxUnsettledCaptures;
+}
+
+void apply_play(pb::RoomRecord& record, const pb::RoomEvent& event) {
   auto& captures = *record.mutable_unsettled_captures();
-  const auto settled = std::ranges::find(captures, 0U, &UnsettledCapture::instance_id);
-  captures.erase(settled != captures.end() ? settled : captures.begin());
+  for (UnsettledCapture& capture : captures) {
+    // An earlier release did not record it.
+    if (!capture.has_song_end_tick())
+      capture.set_song_end_tick(event.tick() + protocol::kMaxFrameIndex);
+  }
+  if (!drops_captures(record, event.command())) return;
+  const auto is_final = [&](const auto& capture) { return !may_change(capture, event.tick()); };
+  captures.erase(std::remove_if(captures.begin(), captures.end(), is_final), captures.end());
 }
 
 void apply_seal(pb::RoomRecord& record, pb::TakeDescription& take, const pb::RoomEvent& event) {
@@ -59,7 +80,6 @@ void apply_seal(pb::RoomRecord& record, pb::TakeDescription& take, const pb::Roo
       participant.set_settled_tick(event.tick());
       settle_captures(record, participant.user_id(), event.tick(), take.number());
     } else if (instance_id != 0 && has_declaration(participant, instance_id)) {
-      if (captures.size() >= kMaxUnsettledCaptures) drop_capture(record);
       UnsettledCapture& capture = *captures.Add();
       capture.set_take_number(take.number());
       capture.set_member_id(participant.member_id());
@@ -73,12 +93,29 @@ void apply_seal(pb::RoomRecord& record, pb::TakeDescription& take, const pb::Roo
 
 }  // namespace
 
+Result<pb::RoomEvent> check_capture_limit(const pb::RoomRecord& record, Tick current_tick,
+                                          const std::function<bool()>& are_windows_saved,
+                                          Result<pb::RoomEvent> decision) {
+  if (!decision || decision->sequence() != 0 || !drops_captures(record, decision->command()))
+    return decision;
+  const auto is_live = [&](const auto& capture) { return may_change(capture, current_tick); };
+  if (std::ranges::count_if(record.unsettled_captures(), is_live) >= kMaxUnsettledCaptures) {
+    return Error{ErrorCode::kConflict,
+                 fmt::format("{} captures of earlier takes may go on offline; wait until their "
+                             "singers return or their songs end, or remove those singers",
+                             kMaxUnsettledCaptures)};
+  }
+  if (are_windows_saved()) return decision;
+  return Error{ErrorCode::kUnavailable, "the mutes in earlier takes are still being saved"};
+}
+
 void update_unsettled_captures(pb::RoomRecord& record, const pb::RoomEvent& event) {
   const pb::Command& command = event.command();
   auto& takes = *record.mutable_open_takes();
   const auto take = std::ranges::find(takes, command.take_number(), &pb::TakeDescription::number);
   if (command.kind() == pb::COMMAND_SEAL_TAKE && take != takes.end())
     return apply_seal(record, *take, event);
+  if (command.kind() == pb::COMMAND_PLAY) return apply_play(record, event);
   for (UnsettledCapture& capture : *record.mutable_unsettled_captures()) {
     if (!protocol::is_instance_of_user(capture, command.user_id())) continue;
     update_windows(capture, event.tick(), [&](pb::Participant& participant) {
