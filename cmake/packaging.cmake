@@ -4,6 +4,8 @@ include(GNUInstallDirs)
 install(TARGETS cuckoo cuckoo-harness cuckoo-fault-node)
 install(DIRECTORY deploy/config deploy/prometheus workloads
         DESTINATION ${CMAKE_INSTALL_DATADIR}/cuckoo)
+# The room page's client. It exists after scripts/build-browser, which scripts/package runs.
+install(DIRECTORY ${PROJECT_BINARY_DIR}/share/cuckoo/browser DESTINATION share/cuckoo OPTIONAL)
 install(DIRECTORY docs examples TYPE DOC)
 # docs/protocol.md links to them by these paths.
 install(FILES src/protocol/room.proto src/protocol/capture.proto

@@ -242,6 +242,16 @@ paths:
           description: OK
           content: {application/json: {schema: {$ref: "#/components/schemas/JoinGrant"}}}
         default: {$ref: "#/components/responses/Error"}
+  /v1/member/room:
+    get:
+      operationId: get_member_room
+      summary: Show the ticket's room with each member's link quality, as its primary sees it
+      security: [Ticket: []]
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {$ref: "#/components/schemas/Room"}}}
+        default: {$ref: "#/components/responses/Error"}
   /v1/member/commands:
     post:
       operationId: send_member_command

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <optional>
 #include <string_view>
 
@@ -13,5 +14,10 @@ struct Asset {
 /// Returns the console page ("/"), the share page ("/share") or a file under "/console/". Assets
 /// hold no cluster data, so they are served without authentication.
 std::optional<Asset> find_asset(std::string_view path);
+
+/// The bodies of the room page's files, by their paths under "/room/".
+std::map<std::string_view, std::string_view> get_room_assets();
+
+std::string_view get_content_type(std::string_view path);
 
 }  // namespace cuckoo::web

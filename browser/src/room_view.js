@@ -21,6 +21,7 @@ export function decodeRoom(state, ownUserId) {
     sequence: state.sequence,
     playback: state.playback,
     takeId: state.take_number === 0 ? null : `${state.room_id}-${state.take_number}`,
+    resumePositionMs: state.resume_frame_index * FRAME_MS,
     song: song?.id
       ? { id: song.id, trackHash: song.track_hash, durationMs: song.frame_count * FRAME_MS }
       : null,

@@ -67,6 +67,8 @@ export interface Room {
   sequence: number;
   playback: "stopped" | "playing" | "paused";
   takeId: string | null;
+  /** Where the next `play` starts. */
+  resumePositionMs: number;
   song: Song | null;
   members: Member[];
 }

@@ -166,6 +166,23 @@ TEST_F(RealProcessUpTest, ReplacesAndRemovesOnlyItsOwnClientFile) {
   EXPECT_FALSE(exists(client_file));
 }
 
+TEST_F(RealProcessUpTest, LanClusterRestartsAfterAKillWithTheCertificateThatDevicesTrust) {
+  const std::vector<std::string> flags = {"--lan-ip", "127.0.0.1", "--coordinators", "1"};
+  const std::filesystem::path authority_file = data_directory / "secrets/lan-127.0.0.1/ca.pem";
+  ASSERT_NO_FATAL_FAILURE(start_cluster(flags));
+  const std::string client_text = *platform::read_file(client_file);
+  const std::string authority = *platform::read_file(authority_file);
+  EXPECT_THAT(client_text, HasSubstr("https://127.0.0.1:"));
+  stop_cluster(SIGTERM);
+  ASSERT_TRUE(platform::write_private_file(client_file, client_text));
+  // The file exists from the start, so only an answer shows that the cluster is ready.
+  ASSERT_NO_FATAL_FAILURE(start_cluster(flags));
+  EXPECT_TRUE(wait_until(
+      [&] { return !up.is_running() || run_client_command({"status"}).contains("nodes"); }));
+  ASSERT_TRUE(up.is_running()) << up.describe_exit();
+  EXPECT_EQ(*platform::read_file(authority_file), authority);
+}
+
 TEST_F(RealProcessUpTest, IntegerFlagsWithLeadingZerosAreDecimal) {
   for (int index = 0; index < 11; ++index)
     create_directories(data_directory / ("store-" + std::to_string(index)));

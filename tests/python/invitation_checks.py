@@ -70,8 +70,9 @@ def check_guests(test: unittest.TestCase, cluster: Cluster) -> None:
     test.assertEqual(call_api("list_member_invitations", bearer=host["ticket"]),
                      {"invitations": [link]})
     guest, guest_client = join_guest(cluster, link, "Ana")
-    test.assertEqual([member["user_id"] for member in call_api("get_room", room_id=room_id)[
-        "members"]], [host["user_id"], guest["user_id"]])
+    members = call_api("get_member_room", bearer=guest["ticket"])["members"]
+    test.assertEqual([member["user_id"] for member in members],
+                     [host["user_id"], guest["user_id"]])
     for operation in ("create_member_invitation", "list_member_invitations"):
         test.assertEqual(call_operation(operation, bearer=guest["ticket"]).status, 403)
     test.assertEqual(call_operation("join_room", bearer=link["token"]).status, 401)
@@ -97,6 +98,7 @@ def check_guests(test: unittest.TestCase, cluster: Cluster) -> None:
     call_api("send_member_command", removal, bearer=host["ticket"])
     test.assertEqual(call_operation("create_guest", {"name": "Cy"}, link["token"]).status, 403)
     test.assertEqual(request_link(guest, take_id).status, 403)
+    test.assertEqual(call_operation("get_member_room", bearer=guest["ticket"]).status, 403)
     wait_until(lambda: call_api("erase_user", user_id=guest["user_id"])["is_complete"])
     participants = call_api("get_take", take_id=take_id)["description"]["participants"]
     test.assertEqual([entry["user_id"] for entry in participants if entry["name"]],

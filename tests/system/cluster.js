@@ -41,7 +41,7 @@ export class Cluster {
     const configPath = `${this.directory}/data/client.toml`;
     await Promise.race([up, waitUntil(() => fs.existsSync(configPath))]);
     const config = fs.readFileSync(configPath, "utf8");
-    this.origin = config.match(/http:[^"']+/)[0];
+    this.origin = config.match(/https?:[^"']+/)[0];
     this.apiKey = config.match(/api_key = .(\w+)/)[1];
   }
 

@@ -66,6 +66,14 @@ Status invite_to_room(const ApiConnection& connection, const InviteOptions& opti
   }
   const Status status =
       connection.print_reply(make_ready_future(Result(result)), print_invitation_links);
+  std::fflush(stdout);
+  if (connection.loop.run_until_ready(connection.client.check_room_page())
+          .has_error(ErrorCode::kNotFound))
+    log_warning("the links do not work until scripts/build-browser has built the browser client");
+  if (*origin == connection.config.coordinators.front() && !connection.config.ca_file.empty()) {
+    log_info("a browser that does not trust {} warns about the certificate once; continue there",
+             connection.config.ca_file.string());
+  }
   if (origin->starts_with("http://")) {
     log_warning(
         "browsers give a microphone to an http link only on localhost. For phones, start the "

@@ -4,7 +4,7 @@
 
 #include "app/cli/commands.h"
 #include "app/config/secret_file.h"
-#include "app/local_cluster/local_cluster.h"
+#include "app/local_cluster/lan_access.h"
 #include "base/log.h"
 #include "platform/event_loop.h"
 
@@ -23,6 +23,8 @@ struct UpOptions {
   std::string data_directory;
   std::string engine;
   uint32_t thread_seat_limit = 0;
+  bool uses_lan = false;
+  std::optional<std::string> lan_ip;
 };
 
 /// Reports each process that has exited. The rest of the cluster runs on.
@@ -95,19 +97,23 @@ Status restore_node_counts(const CLI::App& command, UpOptions& options) {
 }
 
 /// True if `client_file` is, byte for byte, what `up` writes for this directory's cluster on some
-/// loopback ports. A killed `up` leaves such a file.
+/// ports of loopback or of --lan. A killed `up` leaves such a file.
 bool is_own_client_file(const std::filesystem::path& client_file) {
   const Result<std::string> text = platform::read_file(client_file);
   const Result<config::ClientConfig> client = config::load_client_config(client_file);
+  const std::filesystem::path secrets_directory = client_file.parent_path() / "secrets";
   const auto api_keys = config::load_secrets(
-      "api_key_file",
-      local_cluster::CredentialFiles(client_file.parent_path() / "secrets").api_key);
+      "api_key_file", local_cluster::CredentialFiles(secrets_directory).api_key);
+  std::error_code ignored;
+  const bool is_lan =
+      client && equivalent(client->ca_file.parent_path().parent_path(), secrets_directory, ignored);
   const auto is_local = [](const std::string& url) {
     return url.starts_with("http://127.0.0.1:") || url.starts_with("http://[::1]:");
   };
   return text && client && api_keys && std::ranges::count(*api_keys, client->api_key) != 0 &&
-         std::ranges::all_of(client->coordinators, is_local) &&
-         *text == config::format_client_config({client->coordinators, client->api_key});
+         (is_lan ||
+          (client->ca_file.empty() && std::ranges::all_of(client->coordinators, is_local))) &&
+         *text == config::format_client_config(*client);
 }
 
 std::string format_recovery_command(LocalCluster& cluster) {
@@ -130,6 +136,14 @@ Status enable_browsers(LocalCluster& cluster) {
     node.config.browser_port = address->port;
   }
   return {};
+}
+
+Status apply_lan_options(const UpOptions& options, LocalCluster& cluster) {
+  if (!options.uses_lan && !options.lan_ip) return {};
+  const Result<std::string> ip = options.lan_ip ? *options.lan_ip : local_cluster::find_lan_ip();
+  if (!ip) return ip.error();
+  return local_cluster::enable_lan_access(
+      cluster, std::filesystem::absolute(options.data_directory) / "secrets", *ip);
 }
 
 Status run_local_cluster(UpOptions options) {
@@ -157,6 +171,7 @@ Status run_local_cluster(UpOptions options) {
   if (status.has_error(ErrorCode::kConflict)) {
     return Error{ErrorCode::kConflict, status.error().message + "; choose another --base-port"};
   }
+  if (status) status = apply_lan_options(options, cluster);
   if (!status) return status;
   for (LocalCluster::Node& node : cluster.get_nodes()) {
     node.config.engine = options.engine;
@@ -196,7 +211,7 @@ Status run_local_cluster(UpOptions options) {
 void register_up_command(CLI::App& app, Context& context) {
   const auto options = std::make_shared<UpOptions>();
   local_cluster::ClusterOptions& cluster = options->cluster;
-  CLI::App& command = *app.add_subcommand("up", "Run a whole cluster on this machine's loopback");
+  CLI::App& command = *app.add_subcommand("up", "Run a whole cluster on this machine");
   command.option_defaults()->always_capture_default();
   command.add_option("--data-dir", options->data_directory, "Directory for data, secrets and logs")
       ->required();
@@ -208,7 +223,13 @@ void register_up_command(CLI::App& app, Context& context) {
       ->check(CLI::Range(1, kMaxCoordinatorCount));
   command.add_option("--base-port", cluster.base_port, "First port, which serves the API. 0: any")
       ->check(CLI::Range(0, 65535));
-  command.add_flag("--ipv6", cluster.uses_ipv6, "Listen on [::1] instead of 127.0.0.1");
+  CLI::Option* ipv6 =
+      command.add_flag("--ipv6", cluster.uses_ipv6, "Listen on [::1] instead of 127.0.0.1");
+  command
+      .add_flag("--lan", options->uses_lan,
+                "Serve phones on this machine's network, over HTTPS with a certificate of its own")
+      ->excludes(ipv6);
+  command.add_option("--lan-ip", options->lan_ip, "As --lan, on this IPv4 address")->excludes(ipv6);
   command.add_option("--mixer-threads", cluster.mixer_thread_count, "Mix threads per mixer")
       ->check(CLI::Range(1, 256));
   command.add_option("--engine", options->engine, "As for `cuckoo mixer`");

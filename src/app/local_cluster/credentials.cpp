@@ -37,6 +37,13 @@ void add_identity_files(const Identity& identity, const platform::TlsFiles& path
   files[paths.key_file] = take_text();
 }
 
+Identity create_authority(const std::string& name) {
+  return create_identity(name, nullptr,
+                         {{NID_basic_constraints, "critical,CA:TRUE"},
+                          {NID_key_usage, "critical,keyCertSign"},
+                          {NID_subject_key_identifier, "hash"}});
+}
+
 FileContents create_credential_files(const fs::path& directory, const std::string& member_names) {
   const CredentialFiles paths(directory);
   FileContents files;
@@ -45,10 +52,7 @@ FileContents create_credential_files(const fs::path& directory, const std::strin
     files[path] =
         fmt::format("{:016x}{:016x}{:016x}{:016x}\n", random(), random(), random(), random());
   }
-  const Identity authority = create_identity("Cuckoo Stage etcd authority", nullptr,
-                                             {{NID_basic_constraints, "critical,CA:TRUE"},
-                                              {NID_key_usage, "critical,keyCertSign"},
-                                              {NID_subject_key_identifier, "hash"}});
+  const Identity authority = create_authority("Cuckoo Stage etcd authority");
   add_identity_files(authority, {"", paths.etcd_member.ca_file, directory / "etcd-ca.key"}, files);
   add_identity_files(create_identity("etcd member", &authority,
                                      {{NID_ext_key_usage, "serverAuth,clientAuth"},
@@ -102,6 +106,34 @@ Status generate_credentials(const fs::path& directory, const std::vector<std::st
   }
   if (std::rename((*staging)->c_str(), directory.c_str()) == 0) return platform::sync_path(parent);
   return platform::make_errno_error("create " + quote_text(directory.string()));
+}
+
+Result<platform::TlsFiles> provide_server_certificate(const fs::path& directory,
+                                                      const std::string& ip) {
+  // Apple's systems refuse a server certificate that is valid for over 825 days.
+  constexpr int kValidityDays = 800;
+  const platform::TlsFiles paths{directory / "ca.pem", directory / "server.pem",
+                                 directory / "server.key"};
+  std::error_code error;
+  // The certificate is written last.
+  const fs::file_time_type write_time = fs::last_write_time(paths.certificate_file, error);
+  if (!error &&
+      fs::file_time_type::clock::now() < write_time + std::chrono::days(kValidityDays - 30))
+    return paths;
+  const Identity authority = create_authority("Cuckoo Stage at " + ip);
+  FileContents files;
+  add_identity_files(authority, {"", paths.ca_file, ""}, files);
+  add_identity_files(
+      create_identity(ip, &authority,
+                      {{NID_ext_key_usage, "serverAuth"}, {NID_subject_alt_name, "IP:" + ip}},
+                      kValidityDays),
+      paths, files);
+  Status status = platform::create_directories(directory);
+  for (const fs::path& path : {paths.ca_file, paths.key_file, paths.certificate_file}) {
+    if (status) status = platform::write_private_file(path, files.at(path));
+  }
+  if (!status) return status.error();
+  return paths;
 }
 
 }  // namespace cuckoo::local_cluster

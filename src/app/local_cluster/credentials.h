@@ -24,4 +24,10 @@ struct CredentialFiles {
 Status generate_credentials(const std::filesystem::path& directory,
                             const std::vector<std::string>& etcd_hosts);
 
+/// Returns a server certificate for `ip`, and its authority. It is created in `directory` unless
+/// that has one that is valid for another month. The authority's key is discarded, so a device that
+/// trusts it trusts no other certificate.
+Result<platform::TlsFiles> provide_server_certificate(const std::filesystem::path& directory,
+                                                      const std::string& ip);
+
 }  // namespace cuckoo::local_cluster

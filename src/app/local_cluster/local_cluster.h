@@ -56,6 +56,7 @@ class LocalCluster {
   LocalEtcd& get_etcd() { return etcd_; }
   /// The nodes and the etcd members.
   std::vector<ManagedProcess*> get_processes();
+  config::ClientConfig& get_client_config() { return client_config_; }
   [[nodiscard]] const config::ClientConfig& get_client_config() const { return client_config_; }
 
  private:

@@ -1,7 +1,9 @@
 #include "app/node/browser_api.h"
 
+#include "app/node/room_page.h"
 #include "coordinator/http/cors.h"
 #include "platform/browser/rotating_certificate.h"
+#include "platform/server/child_process.h"
 #include "protocol/api/api.pb.h"
 #include "protocol/api/responses.h"
 
@@ -46,6 +48,10 @@ Result<http::Handler> add_browser_api(const ServiceContext& context, http::Handl
     if (const Status status = coordinator::check_allowed_origin(origin); !status)
       return config::make_setting_error("allowed_origins", status.error().message);
   }
+  // So it is in an installation, and in a build directory after scripts/build-browser.
+  const std::filesystem::path client_directory =
+      platform::get_program_path().parent_path().parent_path() / "share/cuckoo/browser";
+  handler = add_room_page(client_directory, std::move(handler));
   return coordinator::add_cors(context.config.allowed_origins,
                                CertificateHandler(context, std::move(handler)));
 }

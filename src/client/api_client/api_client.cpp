@@ -95,6 +95,10 @@ Future<Result<api::InvitationList>> ApiClient::list_invitations(RoomId room_id) 
   return pool_.call_api<api::InvitationList>({.target = get_room_path(room_id) + "/invitations"});
 }
 
+Future<Result<http::Response>> ApiClient::check_room_page() {
+  return pool_.send_request({.target = "/room/client/index.js"}, {});
+}
+
 Future<Result<pb::RoomEvent>> ApiClient::send_command(RoomId room_id, pb::Command command) {
   if (command.id() == 0) command.set_id(random_() | 1);
   return pool_.call_api<pb::RoomEvent>(

@@ -29,6 +29,8 @@ class ApiClient {
   Future<Result<api::Invitation>> create_invitation(RoomId room_id,
                                                     const pb::NewInvitation& invitation);
   Future<Result<api::InvitationList>> list_invitations(RoomId room_id);
+  /// Fails with kNotFound if the coordinator lacks the browser client that the room page loads.
+  Future<Result<http::Response>> check_room_page();
   /// Assigns command.id if it is 0. Any error but kUnknownOutcome is a rejection.
   Future<Result<pb::RoomEvent>> send_command(RoomId room_id, pb::Command command);
   /// Waits up to `wait_s` seconds for events after `cursor`. An empty cursor means from now.

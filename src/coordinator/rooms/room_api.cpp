@@ -12,6 +12,7 @@ namespace {
 
 // Per coordinator. A member's limit is well below the room's, so one member cannot use it up.
 constexpr int kMemberJoinsPerSecond = 5;
+constexpr int kMemberRoomReadsPerSecond = 2;
 constexpr int kMemberCommandsPerSecond = 10;
 constexpr int kRoomCommandsPerSecond = 30;
 constexpr int kBurstSeconds = 2;
@@ -90,6 +91,7 @@ RoomApi::RoomApi(Environment environment, const Authenticator& authenticator,
       monitor_(monitor),
       feed_(feed),
       member_join_limiter_(kMemberJoinsPerSecond, kMemberJoinsPerSecond * kBurstSeconds),
+      member_read_limiter_(kMemberRoomReadsPerSecond, kMemberRoomReadsPerSecond * kBurstSeconds),
       member_command_limiter_(kMemberCommandsPerSecond, kMemberCommandsPerSecond * kBurstSeconds),
       room_command_limiter_(kRoomCommandsPerSecond, kRoomCommandsPerSecond * kBurstSeconds) {}
 
@@ -104,6 +106,8 @@ void RoomApi::add_routes(ApiRouter& router) {
   router.add_route({"GET", "/v1/rooms/{room_id}", bind(&RoomApi::get_room)});
   router.add_route({"POST", "/v1/rooms/{room_id}/tickets", bind(&RoomApi::create_ticket)});
   router.add_route({"POST", "/v1/rooms/{room_id}/commands", bind(&RoomApi::send_command)});
+  router.add_route(
+      {"GET", "/v1/member/room", bind(&RoomApi::get_member_room), {}, Access::kTicket});
   router.add_route({"POST", "/v1/member/join", bind(&RoomApi::join_room), {}, Access::kTicket});
   router.add_route(
       {"POST", "/v1/member/commands", bind(&RoomApi::send_command), {}, Access::kCommandTicket});
@@ -169,6 +173,17 @@ ApiReply RoomApi::get_room(ApiRequest request) {
   if (!status || status->state().placement().epoch() < state.placement().epoch())
     co_return api::make_json_response(make_room_view(state, false));
   if (status->state().sequence() < state.sequence()) *status->mutable_state() = state;
+  co_return api::make_json_response(make_room_view(*status));
+}
+
+ApiReply RoomApi::get_member_room(ApiRequest request) {
+  if (!member_read_limiter_.try_consume(environment_.scheduler.now(), get_issuer_key(request)))
+    co_return make_rate_error("a member's reads of the room", kMemberRoomReadsPerSecond);
+  // Every page polls this, so it does not read etcd.
+  const auto status = co_await room_router_.get_room_status(request.room_id, kRoomStatusTimeout);
+  if (!status) co_return status.error();
+  if (protocol::find_member(status->state(), request.ticket->user_id()) == nullptr)
+    co_return Error{ErrorCode::kPermissionDenied, "the ticket's user has no seat in the room"};
   co_return api::make_json_response(make_room_view(*status));
 }
 

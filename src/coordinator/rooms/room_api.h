@@ -26,6 +26,7 @@ class RoomApi {
   ApiReply create_room(ApiRequest request);
   ApiReply list_rooms(ApiRequest request);
   ApiReply get_room(ApiRequest request);
+  ApiReply get_member_room(ApiRequest request);
   ApiReply create_ticket(ApiRequest request);
   ApiReply join_room(ApiRequest request);
   ApiReply send_command(ApiRequest request);
@@ -41,6 +42,7 @@ class RoomApi {
   const MixerMonitor& monitor_;
   EventFeed& feed_;
   RateLimiter member_join_limiter_;
+  RateLimiter member_read_limiter_;
   RateLimiter member_command_limiter_;
   RateLimiter room_command_limiter_;
 };

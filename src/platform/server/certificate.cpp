@@ -7,12 +7,9 @@
 #include "base/random.h"
 
 namespace cuckoo::platform {
-namespace {
-constexpr int kValidityDays = 3650;
-}
 
 Identity create_identity(const std::string& name, const Identity* issuer,
-                         std::map<int, std::string> extensions) {
+                         std::map<int, std::string> extensions, int validity_days) {
   Identity identity;
   X509* certificate = identity.certificate.get();
   if (issuer != nullptr) extensions[NID_authority_key_identifier] = "keyid";
@@ -20,7 +17,7 @@ Identity create_identity(const std::string& name, const Identity* issuer,
   X509_set_version(certificate, X509_VERSION_3);
   ASN1_INTEGER_set_uint64(X509_get_serialNumber(certificate), SecureRandom()());
   X509_time_adj_ex(X509_getm_notBefore(certificate), -1, 0, nullptr);
-  X509_time_adj_ex(X509_getm_notAfter(certificate), kValidityDays, 0, nullptr);
+  X509_time_adj_ex(X509_getm_notAfter(certificate), validity_days, 0, nullptr);
   X509_NAME_add_entry_by_txt(X509_get_subject_name(certificate), "CN", MBSTRING_ASC,
                              as_byte_span(name).data(), -1, -1, 0);
   X509_set_issuer_name(certificate, X509_get_subject_name(issuer->certificate.get()));

@@ -16,6 +16,6 @@ struct Identity {
 
 /// Self-signed if `issuer` is null. `extensions` maps each NID to OpenSSL's configuration syntax.
 Identity create_identity(const std::string& name, const Identity* issuer,
-                         std::map<int, std::string> extensions);
+                         std::map<int, std::string> extensions, int validity_days = 3650);
 
 }  // namespace cuckoo::platform

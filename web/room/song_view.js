@@ -1,0 +1,84 @@
+/** @import { Client, Room } from "../../browser/src/types.js" */
+/** @import { SongLoader } from "./song_loader.js" */
+/** @import { LyricLine } from "./types.js" */
+
+import { createElement, getElement, patchChildren } from "../console/dom.js";
+import { getInput, setText, setVisible } from "./elements.js";
+
+const REST_TEXT = "♪";
+
+/** @param {number} timeMs */
+function formatTime(timeMs) {
+  const seconds = Math.floor(timeMs / 1000);
+  return `${Math.floor(seconds / 60)}:${String(seconds % 60).padStart(2, "0")}`;
+}
+
+/**
+ * @param {LyricLine[]} lines
+ * @param {number} positionMs
+ */
+function renderLyrics(lines, positionMs) {
+  const index = lines.filter((line) => line.start_ms <= positionMs).length - 1;
+  /** @type {(text: string, className: string) => Element} */
+  const createLine = (text, className) =>
+    createElement(
+      "div",
+      { class: className },
+      ...text.split("\n").map((row) => createElement("p", { dir: "auto" }, row)),
+    );
+  const view = createElement(
+    "div",
+    {},
+    createLine(lines[index - 1]?.text ?? "", "previous"),
+    createLine(lines[index]?.text || REST_TEXT, "current"),
+    createLine(lines.slice(index + 1).find((line) => line.text)?.text ?? "", "next"),
+  );
+  patchChildren(getElement("#lyrics"), view);
+}
+
+/**
+ * @param {Room} room
+ * @param {SongLoader} loader
+ */
+function describeSongState(room, loader) {
+  if (loader.state === "unavailable") return "This song's music cannot be loaded.";
+  if (loader.state === "loading") return "Loading the music…";
+  if (room.playback !== "stopped") return room.playback === "paused" ? "Paused" : "● Recording";
+  const isHost = room.members.some((member) => member.isSelf && member.role === "host");
+  if (!room.song)
+    return isHost ? "Pick a song, or play to sing without music." : "The host picks the song.";
+  const count = room.members.filter((member) => !member.isReady).length;
+  if (count > 0)
+    return `Waiting for ${count === 1 ? "1 person" : `${count} people`} to load the music…`;
+  return isHost ? "Everyone is ready." : "Everyone is ready. The host starts the song.";
+}
+
+/** The song's title, state, progress and lyrics. */
+export class SongView {
+  /** Set while a host drags the slider. */
+  isSeeking = false;
+
+  /**
+   * @param {Client} client
+   * @param {Room} room
+   * @param {SongLoader} loader
+   */
+  render(client, room, loader) {
+    const durationMs = room.song?.durationMs ?? 0;
+    const lines = loader.song?.lyrics?.lines ?? [];
+    const slider = getInput("#position");
+    slider.max = String(Math.max(0, durationMs - Number(slider.step)));
+    const roomPositionMs = client.getBackingPositionMs() ?? room.resumePositionMs;
+    const positionMs = this.isSeeking ? slider.valueAsNumber : roomPositionMs;
+    slider.value = String(positionMs);
+    setText(
+      "#song-title",
+      loader.song?.title ?? (room.song ? "Song" : room.takeId ? "A cappella" : "No song yet"),
+    );
+    setText("#song-state", describeSongState(room, loader));
+    setText("#elapsed", formatTime(positionMs));
+    setText("#duration", formatTime(durationMs));
+    setVisible({ "#progress": durationMs > 0, "#lyrics": lines.length > 0 });
+    renderLyrics(lines, positionMs);
+  }
+}
