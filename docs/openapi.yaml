@@ -348,7 +348,7 @@ paths:
   /v1/songs/{song_id}/track:
     get:
       operationId: get_track
-      summary: Download the backing track as 48 kHz mono
+      summary: Download the backing track as 48 kHz stereo
       parameters:
         - $ref: "#/components/parameters/SongId"
       responses:

@@ -24,7 +24,9 @@ The cost: an empty room with a valid invitation keeps its seats, and its mainten
 ## Backing tracks
 
 Browsers' `decodeAudioData` and FFmpeg need not agree on the encoder delay of MP3 and AAC, and some formats do not play in every browser. The coordinator therefore decodes a track once, with
-the native client's decoder, and stores FLAC. The price is size, several times an MP3's, and mono, which is all that `cuckoo-decode` writes.
+the native client's decoder, and stores FLAC. The price is size, several times an MP3's.
+
+The first version was mono, which is all that `cuckoo-decode` writes. A second run with `--side` now gives the stereo difference through the same timing code, so that code stays mono.
 
 ## The WebAssembly client
 

@@ -6,6 +6,7 @@ import unittest
 from array import array
 from os import environ
 from pathlib import Path
+from statistics import pstdev
 
 from local_cluster import Cluster
 
@@ -15,26 +16,31 @@ def run_ffmpeg(*arguments: str | Path) -> bytes:
 
 
 def check_track_matches_native_decoding(test: unittest.TestCase, cluster: Cluster,
-                                        song_id: str, source: Path) -> None:
+                                        song_id: str, source: Path) -> list[float]:
+    """Returns the RMS levels of the left and the right channel."""
     track = cluster.call_api("get_track", song_id=song_id)
     song = cluster.call_api("get_song", song_id=song_id)
     test.assertEqual(hashlib.sha256(track).hexdigest(), song["track_hash"])
     path = source.with_name("stored.flac")
     path.write_bytes(track)
-    stored = array("f", run_ffmpeg("-i", path, "-f", "f32le", "-"))
+    stereo = array("f", run_ffmpeg("-i", path, "-f", "f32le", "-"))
+    stored = [(left + right) / 2 for left, right in zip(stereo[::2], stereo[1::2])]
     with source.open("rb") as stream:
         decoder = Path(environ["CUCKOO_PROGRAM"]).with_name("cuckoo-decode")
         native = array("f", subprocess.check_output([decoder], stdin=stream))
     test.assertEqual(song["frame_count"], -(-len(native) // 960))
     errors = (abs(left - right) for left, right in zip(stored, native, strict=True))
     test.assertLess(max(errors), 1e-4)
+    kept_source = cluster.directory / "objects/songs/v1/sources" / song_id
+    test.assertEqual(kept_source.read_bytes(), source.read_bytes())
+    return [pstdev(stereo[channel::2]) for channel in (0, 1)]
 
 
 def check_songs(test: unittest.TestCase, cluster: Cluster) -> None:
     call_api, call_operation = cluster.call_api, cluster.call_operation
     noise, tone = cluster.directory / "Noise é.mp3", cluster.directory / "tone.m4a"
     run_ffmpeg("-f", "lavfi", "-i", "anoisesrc=r=44100:d=15:a=0.4", noise)  # Over one part.
-    run_ffmpeg("-f", "lavfi", "-i", "sine=d=1", "-ac", "2", tone)
+    run_ffmpeg("-f", "lavfi", "-i", "aevalsrc=0.6*sin(2000*t)*sin(PI*t)|0.2*sin(3000*t):d=1", tone)
     lyrics = cluster.directory / "noise.lrc"
     lyrics.write_text("[00:01.50]<b>é</b>\r\n" + " " * 20000, encoding="utf-16")
     noise_id = cluster.run_cli("song", "add", str(noise), "--lyrics", str(lyrics)).stdout.strip()
@@ -44,8 +50,11 @@ def check_songs(test: unittest.TestCase, cluster: Cluster) -> None:
     tone_id = call_api("add_song", tone.read_bytes(), title="Old")["id"]
     test.assertEqual(call_api("add_song", tone.read_bytes(), title="New")["id"], tone_id)
     call_api("set_lyrics", b"[0:00]la", song_id=tone_id)
-    check_track_matches_native_decoding(test, cluster, noise_id, noise)
-    check_track_matches_native_decoding(test, cluster, tone_id, tone)
+    left, right = check_track_matches_native_decoding(test, cluster, noise_id, noise)
+    test.assertEqual(left, right)
+    levels = check_track_matches_native_decoding(test, cluster, tone_id, tone)
+    for level, expected in zip(levels, (0.3, 0.141), strict=True):
+        test.assertAlmostEqual(level, expected, delta=0.02)  # AAC is lossy.
     first = call_api("list_songs", limit=1)
     second = call_api("list_songs", limit=1, page_token=first["next_page_token"])
     test.assertNotIn("next_page_token", second)

@@ -13,6 +13,8 @@ export class SongLoader {
   song = null;
   /** @type {"loading" | "loaded" | "unavailable"} */
   state = "loaded";
+  /** Of the track's download, from 0 to 1. */
+  progress = 0;
   #client;
   #ticket;
   #songId = "";
@@ -34,6 +36,7 @@ export class SongLoader {
     if (songId !== this.#songId) {
       this.#songId = songId;
       this.song = null;
+      this.progress = 0;
       this.state = songId ? "loading" : "loaded";
       await this.#client.setBacking(null);
     }
@@ -50,6 +53,24 @@ export class SongLoader {
     this.#isBusy = false;
   }
 
+  /**
+   * Fails if the room's song changes meanwhile.
+   * @param {string} path
+   * @param {StoredSong} song
+   */
+  async #downloadTrack(path, song) {
+    const bytes = new Uint8Array(song.track_bytes);
+    let size = 0;
+    const write = (/** @type {Uint8Array} */ part) => {
+      if (this.song !== song) throw new Error("the room's song has changed");
+      bytes.set(part, size);
+      size += part.length;
+      this.progress = size / bytes.length;
+    };
+    await (await sendRequest(this.#ticket, path)).body?.pipeTo(new WritableStream({ write }));
+    return bytes.buffer;
+  }
+
   /** @param {Song} roomSong */
   async #loadSong({ id }) {
     const path = `member/songs/${encodeURIComponent(id)}`;
@@ -57,7 +78,7 @@ export class SongLoader {
       const song = await callApi(this.#ticket, path);
       if (id !== this.#songId) return;
       this.song = song;
-      const bytes = await (await sendRequest(this.#ticket, `${path}/track`)).arrayBuffer();
+      const bytes = await this.#downloadTrack(`${path}/track`, song);
       const track = await new OfflineAudioContext(1, 1, TRACK_RATE_HZ).decodeAudioData(bytes);
       if (id === this.#songId) await this.#client.setBacking(track);
       if (id === this.#songId && this.song) this.state = "loaded";

@@ -42,7 +42,7 @@ function renderLyrics(lines, positionMs) {
  */
 function describeSongState(room, loader) {
   if (loader.state === "unavailable") return "This song's music cannot be loaded.";
-  if (loader.state === "loading") return "Loading the music…";
+  if (loader.state === "loading") return `Loading the music… ${Math.floor(100 * loader.progress)}%`;
   if (room.playback !== "stopped") return room.playback === "paused" ? "Paused" : "● Recording";
   const isHost = room.members.some((member) => member.isSelf && member.role === "host");
   if (!room.song)

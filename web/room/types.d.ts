@@ -16,6 +16,7 @@ export interface StoredSong {
   track_hash: string;
   frame_count: number;
   title: string;
+  track_bytes: number;
   lyrics?: { lines: LyricLine[] };
 }
 

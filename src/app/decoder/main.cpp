@@ -7,13 +7,14 @@
 
 #include "app/decoder/file_decoder.h"
 
-int main() {
+int main(int argument_count, char** arguments) {
 #ifndef CUCKOO_HAS_SHADOW_MEMORY
   constexpr rlim_t kMaxHeapBytes = 256 << 20;
   const rlimit heap_limit{kMaxHeapBytes, kMaxHeapBytes};
   setrlimit(RLIMIT_DATA, &heap_limit);
 #endif
-  const cuckoo::Status status = cuckoo::decoder::decode_standard_input();
+  const bool writes_side = argument_count > 1 && std::string_view(arguments[1]) == "--side";
+  const cuckoo::Status status = cuckoo::decoder::decode_standard_input(writes_side);
   if (!status) fmt::print(stderr, "{}", status.error().message);
   return status && std::fflush(stdout) == 0 ? 0 : 1;
 }

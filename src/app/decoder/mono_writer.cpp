@@ -52,8 +52,17 @@ Status MonoWriter::write_planes(const InputFormat& format, const uint8_t** plane
   const int code =
       swr_convert(format_converter_.get(), float_planes.data(), sample_count, planes, sample_count);
   if (code < 0) return make_libav_error("its samples cannot be converted", code);
-  const auto* mono = reinterpret_cast<const uint8_t*>(channel_mixer_->mix_channels(planes_).data());
+  const auto* mono = reinterpret_cast<const uint8_t*>(reduce_channels().data());
   return convert_samples(&mono, sample_count);
+}
+
+std::span<const float> MonoWriter::reduce_channels() {
+  if (!writes_side_) return channel_mixer_->mix_channels(planes_);
+  side_.assign(planes_.size() / format_.channel_count, 0);
+  if (format_.channel_count != 2) return side_;
+  std::copy_n(planes_.begin(), side_.size(), side_.begin());
+  std::ranges::transform(side_, channel_mixer_->mix_channels(planes_), side_.begin(), std::minus());
+  return side_;
 }
 
 Status MonoWriter::write_silence(double duration_s) {

@@ -14,6 +14,10 @@ namespace cuckoo::decoder {
 /// frames.
 class MonoWriter {
  public:
+  /// With `writes_side`, it writes the left channel minus the mix, or silence unless there are two
+  /// channels.
+  explicit MonoWriter(bool writes_side) : writes_side_(writes_side) {}
+
   /// Call before the first frame.
   void skip_leading_samples(int64_t sample_count) { remaining_skip_count_ = sample_count; }
   Status write_frame(const AVFrame& frame);
@@ -40,10 +44,14 @@ class MonoWriter {
 
   Status open_resampler(const InputFormat& format);
   Status write_planes(const InputFormat& format, const uint8_t** planes, int sample_count);
+  /// Mixes `planes_`, or takes their side.
+  std::span<const float> reduce_channels();
   Status convert_samples(const uint8_t** planes, int sample_count,
                          int64_t max_output_count = INT_MAX);
   Status write_samples(std::span<const float> samples);
 
+  bool writes_side_;
+  std::vector<float> side_;
   InputFormat format_;
   /// To planar floats.
   LibavPointer<SwrContext, swr_free> format_converter_;

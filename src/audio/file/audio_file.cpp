@@ -33,7 +33,7 @@ Error make_read_error(std::string_view name, std::string_view cause) {
 /// Reads the output of a `cuckoo-decode` process.
 class DecoderProcess final : public AudioReader {
  public:
-  explicit DecoderProcess(std::string name) : name_(std::move(name)) {}
+  DecoderProcess(std::string name, Signal signal) : name_(std::move(name)), signal_(signal) {}
   ~DecoderProcess() override {
     if (pid_ == 0) return;
     kill(pid_, SIGKILL);
@@ -96,7 +96,9 @@ class DecoderProcess final : public AudioReader {
     posix_spawn_file_actions_adddup2(&actions, messages_.get(), STDERR_FILENO);
     posix_spawn_file_actions_addclosefrom_np(&actions, STDERR_FILENO + 1);
     std::string program = platform::get_program_path().parent_path() / "cuckoo-decode";
-    const std::array<char*, 2> arguments = {program.data(), nullptr};
+    std::string side_flag = "--side";
+    const std::array<char*, 3> arguments = {
+        program.data(), signal_ == Signal::kSide ? side_flag.data() : nullptr, nullptr};
     std::array<char*, 1> environment = {nullptr};
     const int error_number = posix_spawn(&pid_, program.c_str(), &actions, nullptr,
                                          arguments.data(), environment.data());
@@ -120,6 +122,7 @@ class DecoderProcess final : public AudioReader {
   }
 
   std::string name_;
+  Signal signal_;
   pid_t pid_ = 0;
   Stream output_;
   FileDescriptor messages_;
@@ -148,8 +151,8 @@ Result<std::string> read_blocks(
 }  // namespace
 
 Result<std::unique_ptr<AudioReader>> open_audio_file(const std::filesystem::path& path,
-                                                     const std::string& name) {
-  auto reader = std::make_unique<DecoderProcess>(name.empty() ? path.native() : name);
+                                                     const std::string& name, Signal signal) {
+  auto reader = std::make_unique<DecoderProcess>(name.empty() ? path.native() : name, signal);
   if (const Status status = reader->start_decoding(path); !status) return status.error();
   return {std::move(reader)};
 }

@@ -22,9 +22,14 @@ class AudioReader {
   [[nodiscard]] virtual std::string get_timing_warning() const = 0;
 };
 
+/// Of a stereo file, the left channel is the mix plus the side, and the right one the mix minus the
+/// side. The side of any other file is silent. Both have the same length and timing.
+enum class Signal { kMix, kSide };
+
 /// Errors call the file `name`, or by its path if that is empty.
 Result<std::unique_ptr<AudioReader>> open_audio_file(const std::filesystem::path& path,
-                                                     const std::string& name = "");
+                                                     const std::string& name = "",
+                                                     Signal signal = Signal::kMix);
 
 /// Reads a whole file through an AudioReader. Refuses one that is empty or longer than an hour.
 Result<std::vector<float>> read_audio_file(const std::filesystem::path& path);

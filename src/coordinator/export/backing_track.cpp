@@ -5,31 +5,50 @@
 #include "audio/file/audio_file.h"
 #include "base/frame.h"
 #include "coordinator/export/flac_writer.h"
+#include "platform/files.h"
 #include "protocol/crypto.h"
 
 namespace cuckoo::exporting {
 namespace {
-/// A page holds the whole track in memory, at 11.5 MB a minute.
+/// A page holds the whole track in memory, at 23 MB a minute.
 constexpr int64_t kMaxTrackMinutes = 15;
+
+/// Returns up to one second of interleaved stereo, or nothing at the end.
+Result<std::vector<float>> read_stereo_block(audio::AudioReader& mix_reader,
+                                             audio::AudioReader& side_reader) {
+  std::vector<float> mix(kSampleRate);
+  std::vector<float> side(kSampleRate);
+  const Result<size_t> count = mix_reader.read_samples(mix);
+  if (!count) return count.error();
+  const Result<size_t> side_count = side_reader.read_samples(side);
+  if (!side_count) return side_count.error();
+  std::vector<float> block;
+  for (size_t index = 0; index < *count; ++index)
+    block.insert(block.end(), {mix[index] + side[index], mix[index] - side[index]});
+  return block;
+}
+
 }  // namespace
 
 Result<BackingTrack> convert_backing_track(const std::string& path) {
-  const auto reader = audio::open_audio_file(path, "in the body");
-  if (!reader) return reader.error();
+  const auto mix_reader = audio::open_audio_file(path, "in the body");
+  if (!mix_reader) return mix_reader.error();
+  const auto side_reader = audio::open_audio_file(path, "in the body", audio::Signal::kSide);
+  if (!side_reader) return side_reader.error();
   const auto file = OutputFile::create_unnamed();
   if (!file) return file.error();
-  FlacWriter writer(*file);
+  FlacWriter writer(*file, /*channel_count=*/2);
   BackingTrack track;
-  for (std::vector<float> block(kSampleRate); !block.empty();) {
-    const Result<size_t> count = (*reader)->read_samples(block);
-    if (!count) return count.error();
-    block.resize(*count);
-    track.sample_count += std::ssize(block);
+  while (true) {
+    const Result<std::vector<float>> block = read_stereo_block(**mix_reader, **side_reader);
+    if (!block) return block.error();
+    if (block->empty()) break;
+    track.sample_count += std::ssize(*block) / 2;
     if (track.sample_count > kMaxTrackMinutes * 60 * kSampleRate) {
       return Error{ErrorCode::kInvalidArgument,
                    fmt::format("the track is longer than {} minutes", kMaxTrackMinutes)};
     }
-    if (const Status status = writer.write_samples(block); !status) return status.error();
+    if (const Status status = writer.write_samples(*block); !status) return status.error();
   }
   if (track.sample_count == 0) return Error{ErrorCode::kInvalidArgument, "the track is empty"};
   if (const Status status = writer.finish_file(); !status) return status.error();
@@ -38,6 +57,9 @@ Result<BackingTrack> convert_backing_track(const std::string& path) {
   track.flac_bytes = std::move(*bytes);
   track.sha256 = fmt::format(
       "{:02x}", fmt::join(protocol::compute_sha256(as_byte_span(track.flac_bytes)), ""));
+  Result<std::string> source = platform::read_file(path, std::numeric_limits<uint32_t>::max());
+  if (!source) return source.error();
+  track.source_bytes = std::move(*source);
   return track;
 }
 

@@ -7,14 +7,17 @@
 namespace cuckoo::exporting {
 
 struct BackingTrack {
-  /// 48 kHz mono. Browsers decode FLAC without the delay that they each give to lossy formats.
+  /// 48 kHz stereo. Browsers decode FLAC without the delay that they each give to lossy formats.
   std::string flac_bytes;
   /// Of `flac_bytes`, in hexadecimal.
   std::string sha256;
+  /// Per channel.
   int64_t sample_count = 0;
+  /// The file as it was given.
+  std::string source_bytes;
 };
 
-/// Decodes an audio file as a native client does. Blocks.
+/// Decodes an audio file so that the average of its channels is what a native client plays. Blocks.
 Result<BackingTrack> convert_backing_track(const std::string& path);
 
 }  // namespace cuckoo::exporting

@@ -25,7 +25,8 @@ class WavEncoder final : public FileEncoder {
 
 class FlacEncoder final : public FileEncoder {
  public:
-  explicit FlacEncoder(EncoderTarget target) : target_(std::move(target)), writer_(target_.file) {}
+  explicit FlacEncoder(EncoderTarget target)
+      : target_(std::move(target)), writer_(target_.file, /*channel_count=*/1) {}
 
   Status write_block(uint32_t block) override {
     const Status status =

@@ -13,14 +13,14 @@ Error make_flac_error(const std::string& cause) {
 
 }  // namespace
 
-FlacWriter::FlacWriter(std::shared_ptr<OutputFile> file)
+FlacWriter::FlacWriter(std::shared_ptr<OutputFile> file, int channel_count)
     : file_(std::move(file)),
       callbacks_{
           .get_filelen = [](void* writer) -> sf_count_t { return get_file(writer).get_size(); },
           .seek = seek_file,
           .write = write_bytes,
           .tell = [](void* writer) { return seek_file(0, SEEK_CUR, writer); }},
-      handle_(callbacks_, this, SFM_WRITE, SF_FORMAT_FLAC | SF_FORMAT_PCM_16, /*channels=*/1,
+      handle_(callbacks_, this, SFM_WRITE, SF_FORMAT_FLAC | SF_FORMAT_PCM_16, channel_count,
               kSampleRate) {
   handle_.command(SFC_SET_CLIPPING, nullptr, SF_TRUE);
 }

@@ -7,14 +7,15 @@
 
 namespace cuckoo::exporting {
 
-/// Writes 48 kHz mono at 16 bits. Does libsndfile's writes itself, because sf_close() ignores a
+/// Writes 48 kHz at 16 bits. Does libsndfile's writes itself, because sf_close() ignores a
 /// failure of the last ones.
 class FlacWriter {
  public:
-  explicit FlacWriter(std::shared_ptr<OutputFile> file);
+  FlacWriter(std::shared_ptr<OutputFile> file, int channel_count);
   FlacWriter(const FlacWriter&) = delete;
   FlacWriter& operator=(const FlacWriter&) = delete;
 
+  /// `samples` are interleaved.
   Status write_samples(std::span<const float> samples);
   Status finish_file();
 

@@ -11,6 +11,8 @@ constexpr uint64_t kTrackPartBytes = 1 << 20;
 const std::string kSongEntryPrefix = "songs/v1/entries/";
 /// api::Lyrics.
 const std::string kSongLyricsPrefix = "songs/v1/lyrics/";
+/// The uploaded file, from which a later release can make other tracks.
+const std::string kSongSourcePrefix = "songs/v1/sources/";
 /// FLAC.
 const std::string kSongTrackPrefix = "songs/v1/tracks/";
 
@@ -41,7 +43,11 @@ Future<Result<api::StoredSong>> SongLibrary::add_song(std::string title,
   song.set_frame_count((track.sample_count + kFrameSamples - 1) / kFrameSamples);
   song.set_track_bytes(track.flac_bytes.size());
   auto track_write = store_.put_object(kSongTrackPrefix + song.id(), std::move(track.flac_bytes));
+  auto source_write =
+      store_.put_object(kSongSourcePrefix + song.id(), std::move(track.source_bytes));
   Status status = co_await track_write;
+  if (!status) co_return status.error();
+  status = co_await source_write;
   if (!status) co_return status.error();
   status = co_await store_.put_object(kSongEntryPrefix + song.id(), song.SerializeAsString());
   if (!status) co_return status.error();
@@ -73,7 +79,8 @@ Future<Result<api::SongPage>> SongLibrary::list_songs(std::string after_id, size
 }
 
 Future<Status> SongLibrary::delete_song(std::string song_id) {
-  const std::vector<std::string> prefixes = {kSongLyricsPrefix, kSongTrackPrefix, kSongEntryPrefix};
+  const std::vector<std::string> prefixes = {kSongLyricsPrefix, kSongSourcePrefix, kSongTrackPrefix,
+                                             kSongEntryPrefix};
   for (const std::string& prefix : prefixes) {
     const Status status = co_await store_.delete_object(prefix + song_id);
     if (!status) co_return status;
