@@ -16,7 +16,7 @@ endif()
 find_package(CLI11 REQUIRED)
 find_package(GTest REQUIRED)
 foreach(package ogg samplerate sndfile rocksdb libbpf libhwy libnghttp2 libpcap libqrencode libxdp tomlplusplus
-                gnutls libnghttp3 libngtcp2 libngtcp2_crypto_gnutls libseccomp)
+                portaudio-2.0 gnutls libnghttp3 libngtcp2 libngtcp2_crypto_gnutls libseccomp)
   pkg_check_modules(${package} REQUIRED IMPORTED_TARGET ${package})
 endforeach()
 find_program(CUCKOO_BPF_COMPILER NAMES clang-19 clang REQUIRED)

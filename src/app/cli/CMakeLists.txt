@@ -3,7 +3,10 @@ add_executable(cuckoo ${sources})
 target_compile_definitions(cuckoo PRIVATE CUCKOO_VERSION="${PROJECT_VERSION}")
 target_link_libraries(cuckoo PRIVATE
   CLI11::CLI11
+  PkgConfig::portaudio-2.0
   cuckoo_api_client
+  cuckoo_capi
+  cuckoo_echo
   cuckoo_config
   cuckoo_export
   cuckoo_local_cluster

@@ -2,6 +2,7 @@
 
 #include <CLI/CLI.hpp>
 #include <boost/algorithm/string/trim.hpp>
+#include <nlohmann/json.hpp>
 
 #include "app/cli/commands.h"
 #include "app/cli/performance.h"
@@ -30,15 +31,47 @@ void add_link_option(CLI::App& command, const std::string& name, double& value, 
   add_number_option(command, name, value, minimum, maximum, description)->group("Link emulation");
 }
 
+Status sing_on_device(const Context& context, const config::ClientConfig& config,
+                      const PerformanceOptions& options) {
+  const Result<DeviceSummary> summary = run_device_performance(config, options);
+  if (!summary) return summary.error();
+  if (context.is_json()) {
+    const nlohmann::json json{{"take_ids", summary->take_ids},
+                              {"frames_saved", summary->saved_frame_count}};
+    fmt::print("{}\n", json.dump());
+  } else {
+    for (const std::string& take_id : summary->take_ids) fmt::print("take {}\n", take_id);
+    fmt::print("{} frames saved\n", summary->saved_frame_count);
+  }
+  return {};
+}
+
+/// The options for the virtual sound card and the emulated link must have been added.
+void add_device_options(CLI::App& command, PerformanceOptions& options) {
+  CLI::Option* device = command.add_flag(
+      "--device", options.uses_device,
+      "Sing through the computer's microphone and speaker, and stay for the next songs");
+  device->excludes("--input", "--output");
+  for (CLI::Option* option : command.get_options()) {
+    if (option->get_group() == "Link emulation") device->excludes(option);
+  }
+  command.add_option("--microphone", options.microphone_name, "Name of the input device")
+      ->needs(device);
+  command.add_option("--speaker", options.speaker_name, "Name of the output device")->needs(device);
+}
+
 Status perform_and_print(const Context& context, PerformanceOptions options) {
   // `$(cat FILE)` keeps the carriage return and byte order mark of a file from Windows.
   options.ticket = boost::trim_copy(std::string(remove_byte_order_mark(options.ticket)));
   if (options.name.empty() && options.ticket.empty()) {
     return Error{ErrorCode::kInvalidArgument, "--name or --ticket is required"};
   }
+  if (options.is_singer && !options.uses_device && options.input_path.empty())
+    return Error{ErrorCode::kInvalidArgument, "--input is required, unless --device is given"};
   const auto config = context.load_client_config();
   if (!config) return config.error();
   if (options.is_singer) options.default_spool_directory = get_default_spool_directory(context);
+  if (options.uses_device) return sing_on_device(context, *config, options);
   const Result<PerformanceSummary> summary = run_performance(*config, options);
   if (!summary) return summary.error();
   const char* format =
@@ -65,10 +98,9 @@ void add_performance_options(CLI::App& command, Context& context, bool is_singer
       ->envname("CUCKOO_TICKET");
   if (is_singer) {
     command.add_option("--input", options->input_path, "Voice file; time 0 is song position 0")
-        ->required()
         ->check(CLI::ExistingFile);
     add_number_option(command, "--input-offset-ms", options->input_offset_ms, -1000, 1000,
-                      "Delay of --input; negative advances it");
+                      "Delay of the voice; negative advances it");
     add_spool_option(command, options->spool_directory);
   }
   command.add_option("--backing", options->backing_path, "Backing track file")
@@ -94,14 +126,15 @@ void add_performance_options(CLI::App& command, Context& context, bool is_singer
   command.add_option("--seed", options->seed, "Seed of the link's random events")
       ->capture_default_str()
       ->group("Link emulation");
+  if (is_singer) add_device_options(command, *options);
   context.set_action(command, [&context, options] { return perform_and_print(context, *options); });
 }
 
 }  // namespace
 
 void register_audio_commands(CLI::App& app, Context& context) {
-  add_performance_options(*app.add_subcommand("sing", "Sing a voice file in a room, for one take"),
-                          context, true);
+  add_performance_options(
+      *app.add_subcommand("sing", "Sing in a room, from a file or a microphone"), context, true);
   add_performance_options(*app.add_subcommand("listen", "Record a room's live mix, for one take"),
                           context, false);
   register_upload_command(app, context);

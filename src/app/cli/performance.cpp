@@ -4,19 +4,14 @@
 #include <cstring>
 #include <fstream>
 
+#include "app/cli/member_connection.h"
 #include "audio/file/audio_file.h"
 #include "audio/limiter.h"
 #include "base/log.h"
-#include "client/api_client/api_client.h"
-#include "client/api_client/control_channel.h"
-#include "client/spool/spool.h"
-#include "client/spool_directory/spool_directory.h"
 #include "coordinator/export/export.h"
 #include "emulation/link/emulated_link.h"
 #include "emulation/recorded_performer.h"
 #include "platform/client_sockets.h"
-#include "platform/http_client.h"
-#include "platform/origin_resolution.h"
 
 namespace cuckoo::cli {
 namespace {
@@ -27,8 +22,8 @@ constexpr Duration kTakeEndTimeout = 3s;
 /// Records the first take that it sees, and leaves the room when that has been played to its end.
 class TakeFollower final : public client::ClientObserver {
  public:
-  TakeFollower(Scheduler& scheduler, RoomId room_id, bool records_mix)
-      : scheduler_(scheduler), records_mix_(records_mix), take_id_{room_id} {}
+  TakeFollower(MemberConnection& connection, bool records_mix)
+      : connection_(connection), records_mix_(records_mix), take_id_{connection.room_id} {}
 
   /// Resolves when the session has ended.
   Future<Status> follow_session(session::Session& session) {
@@ -52,9 +47,8 @@ class TakeFollower final : public client::ClientObserver {
 
  private:
   void on_joined(const pb::RoomState& state, const pb::Member& /*self*/) override {
-    if (state.room_id() != take_id_.room_id) {
-      status_ = Error{ErrorCode::kInvalidArgument,
-                      "--ticket is for room " + format_room_id(state.room_id())};
+    if (const Status status = connection_.check_room(state); !status) {
+      status_ = status;
       return session_->leave_room();
     }
     log_info("joined room {}{}", format_room_id(state.room_id()),
@@ -74,7 +68,7 @@ class TakeFollower final : public client::ClientObserver {
       return log_info("take {} is recording", summary_.take_id);
     }
     end_tick_ = state.segments().rbegin()->start_tick();
-    scheduler_.schedule_after(kTakeEndTimeout, [this] { session_->leave_room(); });
+    connection_.loop.schedule_after(kTakeEndTimeout, [this] { session_->leave_room(); });
   }
 
   void on_frame_played(const client::PlayoutReport& report) override {
@@ -94,7 +88,7 @@ class TakeFollower final : public client::ClientObserver {
 
   void on_ended(const Status& status) override { end_.resolve(status ? status_ : status); }
 
-  Scheduler& scheduler_;
+  MemberConnection& connection_;
   bool records_mix_;
   session::Session* session_ = nullptr;
   TakeId take_id_;
@@ -125,42 +119,6 @@ Status check_output_path(const PerformanceOptions& options) {
   return {};
 }
 
-Result<audio::SampleSource> read_optional_audio(const std::string& path, double offset_ms,
-                                                std::string_view option_name) {
-  if (path.empty()) return audio::make_sample_source({});
-  const auto cached = audio::cache_audio_file(path, std::llround(offset_ms * kSampleRate / 1000));
-  if (!cached) return cached.error();
-  if (!cached->timing_warning.empty()) {
-    log_warning("{} may be off the beat: {}; {}-offset-ms corrects it", option_name,
-                cached->timing_warning, option_name);
-  }
-  return cached->source;
-}
-
-Future<Result<std::string>> obtain_ticket(api_client::ApiClient api, RoomId room_id,
-                                          const PerformanceOptions& options) {
-  if (!options.ticket.empty()) co_return options.ticket;
-  api::NewTicket request;
-  request.set_user_id(options.name);
-  request.set_name(options.name);
-  request.set_role(options.is_singer ? pb::ROLE_SINGER : pb::ROLE_LISTENER);
-  const Result<api::Ticket> reply = co_await api.create_ticket(room_id, request);
-  if (!reply) co_return reply.error();
-  co_return reply->ticket();
-}
-
-/// Returns null if unsaved frames are to be kept only in memory.
-Result<std::unique_ptr<spool::SpoolStorage>> open_spool_storage(platform::EventLoop& loop,
-                                                                const PerformanceOptions& options) {
-  if (!options.spool_directory.empty())
-    return spool::open_spool_directory(loop, options.spool_directory);
-  if (options.default_spool_directory.empty()) return {nullptr};
-  auto storage = spool::open_spool_directory(loop, options.default_spool_directory);
-  if (storage) return storage;
-  log_warning("{}; without --spool-dir, a kill loses the unsaved frames", storage.error().message);
-  return {nullptr};
-}
-
 Status write_heard_file(const std::string& path, const emulation::MixRecording& recording,
                         client::BackingTrack& backing_track) {
   audio::Limiter limiter(1);
@@ -174,10 +132,21 @@ Status write_heard_file(const std::string& path, const emulation::MixRecording& 
 
 }  // namespace
 
+Result<audio::SampleSource> read_optional_audio(const std::string& path, double offset_ms,
+                                                std::string_view option_name) {
+  if (path.empty()) return audio::make_sample_source({});
+  const auto cached = audio::cache_audio_file(path, std::llround(offset_ms * kSampleRate / 1000));
+  if (!cached) return cached.error();
+  if (!cached->timing_warning.empty()) {
+    log_warning("{} may be off the beat: {}; {}-offset-ms corrects it", option_name,
+                cached->timing_warning, option_name);
+  }
+  return cached->source;
+}
+
 Result<PerformanceSummary> run_performance(const config::ClientConfig& config,
                                            const PerformanceOptions& options) {
-  const Result<RoomId> room_id = parse_room_id(options.room);
-  if (!room_id) return room_id.error();
+  if (const Result<RoomId> room_id = parse_room_id(options.room); !room_id) return room_id.error();
   if (const Status status = check_output_path(options); !status) return status.error();
   auto voice = read_optional_audio(options.input_path, options.input_offset_ms, "--input");
   if (!voice) return voice.error();
@@ -185,22 +154,12 @@ Result<PerformanceSummary> run_performance(const config::ClientConfig& config,
   if (!backing) return backing.error();
   emulation::RecordedPerformer performer(std::move(*voice), std::move(*backing));
 
-  platform::EventLoop loop;
-  SecureRandom random;
-  const auto http_client = platform::create_http_client(loop, config.ca_file);
-  if (!http_client) return http_client.error();
-  loop.run_until_ready(platform::wait_for_origin_addresses(loop, config.coordinators));
-  const api_client::ApiClient api(loop, random, **http_client, config.coordinators, config.api_key);
-  const Result<std::string> ticket = loop.run_until_ready(obtain_ticket(api, *room_id, options));
-  if (!ticket) return ticket.error();
-  const auto control_channel =
-      api_client::create_control_channel(loop, **http_client, config.coordinators, *ticket);
-  const auto storage = open_spool_storage(loop, options);
-  if (!storage) return storage.error();
-  const auto spool =
-      spool::create_spool(loop, random, *control_channel, {.storage = storage->get()});
+  MemberConnection connection;
+  if (const Status status = connection.open_connection(config, options); !status)
+    return status.error();
+  platform::EventLoop& loop = connection.loop;
 
-  TakeFollower follower(loop, *room_id, !options.output_path.empty());
+  TakeFollower follower(connection, !options.output_path.empty());
   std::unique_ptr<PathSender> socket;
   std::optional<emulation::EmulatedLink> link;
   std::shared_ptr<emulation::VirtualMember> member;
@@ -213,14 +172,12 @@ Result<PerformanceSummary> run_performance(const config::ClientConfig& config,
   };
   link.emplace(loop, *socket, deliver_datagram, options.link, options.seed);
   member = emulation::create_audio_member(
-      {loop, random, *link, *control_channel, *spool, follower},
+      {loop, connection.random, *link, *connection.control_channel, *connection.spool, follower},
       {.session = {.saves_data = options.saves_data, .reports_only_own_frames = true}},
       options.sound_card, performer);
   loop.set_termination_handler([&](int /*signal_number*/) { follower.handle_signal(); });
   const Status status = loop.run_until_ready(follower.follow_session(member->get_session()));
-  spool->close_logs();
-  if (const spool::SpoolStatus left = spool->get_status(); *storage && left.unsaved_count > 0)
-    log_warning("{} frames remain in the spool; `cuckoo upload` saves them", left.unsaved_count);
+  connection.close_spool();
 
   if (!options.output_path.empty() && (status || follower.get_summary().played_frame_count > 0)) {
     // Another process may have written the file during the song.

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "app/config/client_config.h"
+#include "audio/sample_source.h"
 #include "emulation/link/link_model.h"
 #include "emulation/sound_card.h"
 
@@ -13,6 +14,10 @@ struct PerformanceOptions {
   /// Empty: one is requested for `name` with the API key.
   std::string ticket;
   std::string input_path;
+  /// The computer's sound device replaces `input_path`. Empty names select its defaults.
+  bool uses_device = false;
+  std::string microphone_name;
+  std::string speaker_name;
   std::string backing_path;
   /// Positive delays the file.
   double input_offset_ms = 0;
@@ -38,6 +43,19 @@ struct PerformanceSummary {
   /// At the last played frame.
   std::string_view transport = "udp";
 };
+
+struct DeviceSummary {
+  std::vector<std::string> take_ids;
+  int64_t saved_frame_count = 0;
+};
+
+/// Returns silence for an empty `path`. Logs a doubt about the timing under `option_name`.
+Result<audio::SampleSource> read_optional_audio(const std::string& path, double offset_ms,
+                                                std::string_view option_name);
+
+/// Sings through the computer's sound device, until a signal or the end of the room.
+Result<DeviceSummary> run_device_performance(const config::ClientConfig& config,
+                                             const PerformanceOptions& options);
 
 /// Joins a room with a virtual sound card, follows one take until it is saved, and leaves.
 Result<PerformanceSummary> run_performance(const config::ClientConfig& config,

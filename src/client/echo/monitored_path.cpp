@@ -80,6 +80,7 @@ void MonitoredPath::poll(client::Client* client) {
   }
   for (const Stamp stamp : std::exchange(verified_stamps_, {})) {
     if (session != nullptr) session->mark_timing_verified(stamp);
+    verified_take_number_ = stamp.take_number;
   }
   voice_gain_ = monitor_.get_voice_gain(session != nullptr ? compute_room_gain(*session) : 0);
 }
@@ -124,6 +125,7 @@ EchoStatus MonitoredPath::get_status() const {
       .is_measuring = monitor_.get_round_trip().has_value(),
       .latency = choose_latency({reported_input_latency_, reported_output_latency_}),
       .first_unverified_stamp = stamp && stamp->take_number == take_number_ ? stamp : std::nullopt,
+      .verified_take_number = verified_take_number_,
       .leak_gain = monitor_.get_leak_gain(),
       .voice_gain = voice_gain_};
 }

@@ -15,6 +15,8 @@ struct EchoStatus {
   client::DeviceLatency latency;
   /// Of the current take.
   std::optional<Stamp> first_unverified_stamp;
+  /// The newest take that has a verified frame, or 0.
+  uint32_t verified_take_number = 0;
   std::optional<float> leak_gain;
   float voice_gain = 1;
 };
@@ -79,6 +81,7 @@ class MonitoredPath {
   EchoMonitor monitor_{[this](Stamp stamp) { verified_stamps_.push_back(stamp); }};
   std::optional<Calibration> calibration_;
   uint32_t take_number_ = 0;
+  uint32_t verified_take_number_ = 0;
 };
 
 }  // namespace cuckoo::echo

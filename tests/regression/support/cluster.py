@@ -107,7 +107,8 @@ class Cluster:
         role_settings = {
             "store": {"data_dir": node_id},
             "mixer": {"media_listen": [client_address], "threads": 1, "thread_seat_limit": 120},
-            "coordinator": {"api_listen": client_address, "api_key_file": "secrets/api-key"},
+            "coordinator": {"api_listen": client_address, "api_key_file": "secrets/api-key",
+                            "objects_dir": "objects"},
         }
         self.get_config_path(node_id).write_text(format_toml({
             "id": node_id,

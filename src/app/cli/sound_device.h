@@ -1,0 +1,29 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+
+#include "base/result.h"
+#include "client/audio_device.h"
+
+namespace cuckoo::cli {
+
+/// The computer's microphone and speaker as one running full-duplex stream at kSampleRate.
+class SoundDevice {
+ public:
+  /// Runs on the audio thread. `input` is mono, and `output` interleaved stereo.
+  using Callback = std::function<void(client::DeviceLatency reported_latency,
+                                      std::span<const float> input, std::span<float> output)>;
+
+  /// Returns once no callback is running.
+  virtual ~SoundDevice() = default;
+  /// False once the stream has failed, as when the device is unplugged.
+  [[nodiscard]] virtual bool is_running() const = 0;
+};
+
+/// An empty name selects the system's default. The error for an unknown one lists the others.
+Result<std::unique_ptr<SoundDevice>> open_sound_device(const std::string& microphone_name,
+                                                       const std::string& speaker_name,
+                                                       SoundDevice::Callback callback);
+
+}  // namespace cuckoo::cli
