@@ -52,8 +52,9 @@ def list_frame_indices(ranges):
 
 
 def measure_verified_offsets_ms(sandbox, take, track):
-    sandbox.check_command("cuckoo", "take", "export", take["take_id"], "--output-dir", take["take_id"])
-    with wave.open(str(sandbox.directory / take["take_id"] / "ann.wav")) as file:
+    take_id = take["take_id"]
+    sandbox.check_command("cuckoo", "take", "export", take_id, "--output-dir", take_id)
+    with wave.open(str(sandbox.directory / take_id / "ann.wav")) as file:
         voice = np.frombuffer(file.readframes(file.getnframes()), "<i2").astype(float)
     (stem,) = take["stems"]
     indices = list_frame_indices(stem["ranges"]) - list_frame_indices(

@@ -10,13 +10,17 @@ namespace {
 
 constexpr api_client::RetryPolicy kTrackDownloadPolicy{.hedge_delay = 30s, .timeout = 5min};
 
-Result<std::vector<float>> decode_audio_bytes(std::string_view bytes) {
+Result<RoomBacking::Track> decode_audio_bytes(std::string_view bytes) {
   const auto directory = platform::create_temporary_directory();
   if (!directory) return directory.error();
   const std::filesystem::path path = **directory / "track";
   if (const Status status = platform::write_private_file(path, bytes); !status)
     return status.error();
-  return audio::read_audio_file(path);
+  Result<std::vector<float>> mid = audio::read_audio_file(path);
+  if (!mid) return mid.error();
+  Result<std::vector<float>> side = audio::read_audio_file(path, audio::Signal::kSide);
+  if (!side) return side.error();
+  return RoomBacking::Track{std::move(*mid), std::move(*side)};
 }
 
 }  // namespace
@@ -25,15 +29,14 @@ Status RoomBacking::load_file(const std::string& path, double offset_ms) {
   const Result<audio::SampleSource> source = read_optional_audio(path, offset_ms, "--backing");
   if (!source) return source.error();
   uses_file_ = true;
-  const std::lock_guard lock(mutex_);
-  source_ = *source;
+  mid_channel_.set_source(*source);
   return {};
 }
 
 Future<Status> RoomBacking::load_song(pb::Song song) {
   if (uses_file_) co_return Status();
   const uint64_t load_number = ++load_count_;
-  set_samples({});
+  set_track({});
   const std::string path = "/v1/member/songs/" + api::percent_encode(song.id());
   const http::Request song_request{.target = path};
   const Result<api::StoredSong> stored = co_await pool_.call_api<api::StoredSong>(song_request);
@@ -44,34 +47,37 @@ Future<Status> RoomBacking::load_song(pb::Song song) {
   Result<http::Response> track = co_await pool_.send_request(track_request, kTrackDownloadPolicy);
   if (!track) co_return track.error();
   auto decoding = decode_track(std::move(track->body));
-  Result<std::vector<float>> samples = co_await decoding;
-  if (!samples) co_return samples.error();
+  Result<Track> decoded = co_await decoding;
+  if (!decoded) co_return decoded.error();
   if (load_number != load_count_) co_return Error{ErrorCode::kConflict, "the song has changed"};
-  set_samples(std::move(*samples));
+  set_track(std::move(*decoded));
   co_return Status();
 }
 
-Future<Result<std::vector<float>>> RoomBacking::decode_track(std::string bytes) {
+Future<Result<RoomBacking::Track>> RoomBacking::decode_track(std::string bytes) {
   // Only the loop's thread may copy or destroy a Promise.
-  const auto result = std::make_shared<Promise<Result<std::vector<float>>>>();
+  const auto result = std::make_shared<Promise<Result<Track>>>();
   auto future = result->get_future();
-  decoder_ = std::jthread(
-      [this, result = result, bytes = std::move(bytes), previous = std::move(decoder_)]() mutable {
-        loop_.post_callback(
-            [result = std::move(result), samples = decode_audio_bytes(bytes)]() mutable {
-              result->resolve(std::move(samples));
-            });
-      });
+  decoder_ = std::jthread([this, result = result, bytes = std::move(bytes),
+                           previous = std::move(decoder_)]() mutable {
+    loop_.post_callback([result = std::move(result), track = decode_audio_bytes(bytes)]() mutable {
+      result->resolve(std::move(track));
+    });
+  });
   return future;
 }
 
-void RoomBacking::set_samples(std::vector<float> samples) {
-  audio::SampleSource source = audio::make_sample_source(std::move(samples));
+void RoomBacking::set_track(Track track) {
+  mid_channel_.set_source(audio::make_sample_source(std::move(track.mid)));
+  side_channel_.set_source(audio::make_sample_source(std::move(track.side)));
+}
+
+void RoomBacking::Channel::set_source(audio::SampleSource source) {
   const std::lock_guard lock(mutex_);
   source_.swap(source);
 }
 
-void RoomBacking::read_backing(int64_t position, std::span<float> samples) {
+void RoomBacking::Channel::read_backing(int64_t position, std::span<float> samples) {
   const std::unique_lock lock(mutex_, std::try_to_lock);
   if (lock && source_) source_(position, samples);
 }

@@ -131,9 +131,9 @@ class DecoderProcess final : public AudioReader {
 
 /// Passes a whole file to `consume_block`, and returns its timing warning.
 Result<std::string> read_blocks(
-    const std::filesystem::path& path,
+    const std::filesystem::path& path, Signal signal,
     const std::function<Status(std::span<const float>)>& consume_block) {
-  const auto reader = open_audio_file(path);
+  const auto reader = open_audio_file(path, "", signal);
   if (!reader) return reader.error();
   std::array<float, kBlockSamples> block;
   for (int64_t sample_count = 0; sample_count <= kMaxFileSeconds * kSampleRate;) {
@@ -157,9 +157,9 @@ Result<std::unique_ptr<AudioReader>> open_audio_file(const std::filesystem::path
   return {std::move(reader)};
 }
 
-Result<std::vector<float>> read_audio_file(const std::filesystem::path& path) {
+Result<std::vector<float>> read_audio_file(const std::filesystem::path& path, Signal signal) {
   std::vector<float> samples;
-  const Result<std::string> warning = read_blocks(path, [&](std::span<const float> block) {
+  const Result<std::string> warning = read_blocks(path, signal, [&](std::span<const float> block) {
     samples.insert(samples.end(), block.begin(), block.end());
     return Status();
   });
@@ -177,7 +177,7 @@ Result<CachedAudio> cache_audio_file(const std::filesystem::path& path, int64_t 
   const auto cache = std::make_shared<FileDescriptor>(mkostemp(cache_path.data(), O_CLOEXEC));
   if (!*cache || unlink(cache_path.c_str()) != 0) return make_error();
   const Result<std::string> warning =
-      read_blocks(path, [&](std::span<const float> block) -> Status {
+      read_blocks(path, Signal::kMix, [&](std::span<const float> block) -> Status {
         for (auto bytes = std::as_bytes(block); !bytes.empty();) {
           const ssize_t count = write(cache->get(), bytes.data(), bytes.size());
           if (count < 0) return make_error();

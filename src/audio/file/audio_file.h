@@ -32,7 +32,8 @@ Result<std::unique_ptr<AudioReader>> open_audio_file(const std::filesystem::path
                                                      Signal signal = Signal::kMix);
 
 /// Reads a whole file through an AudioReader. Refuses one that is empty or longer than an hour.
-Result<std::vector<float>> read_audio_file(const std::filesystem::path& path);
+Result<std::vector<float>> read_audio_file(const std::filesystem::path& path,
+                                           Signal signal = Signal::kMix);
 
 struct CachedAudio {
   SampleSource source;
