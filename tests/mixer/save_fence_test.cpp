@@ -75,7 +75,8 @@ class SaveFenceTest : public testing::Test, protected FencedRoom {
   }
 
   void drop_syncs(MixerHost& mixer) {
-    mixer.node.transport.set_handler<pb::SyncRoomRequest>([](const auto&) {
+    mixer.node.transport.set_handler<pb::SyncRoomRequest>([this](const auto&) {
+      ++dropped_sync_count;
       return make_ready_future<Result<pb::Empty>>(Error{ErrorCode::kUnavailable, "planted loss"});
     });
   }
@@ -83,6 +84,8 @@ class SaveFenceTest : public testing::Test, protected FencedRoom {
   static bool is_saving(const TestSinger* singer) {
     return singer->session->get_unsaved_frame_count() < 30;
   }
+
+  int dropped_sync_count = 0;
 
  private:
   std::vector<simulator::Network::PartitionId> partitions_;
@@ -343,6 +346,7 @@ TEST_P(OutdatedStandbyTest, SavesNoMutedFrameAfterItsTakeover) {
   add_cut({"bo"}, mixer_hosts);
   const Result<pb::RoomEvent> mute = cluster.apply_command(kRoom, make_mute());
   cluster.run_for(2s);
+  ASSERT_GT(dropped_sync_count, 0);
   cluster.simulation.etcd.set_commit_delay(300ms);
   network.heal_partition(standby_cut);
   expect_capture_end(mute);

@@ -548,6 +548,49 @@ TEST_F(OutageTest, LossOfEtcdLosesNoFrameOfAnOnlineOrOfflineSinger) {
   expect_whole_stem(take, ben, 9s);
 }
 
+/// The room has lost its mixers and its clock while both singers were offline.
+class SkippedClockTest : public OutageTest {
+ protected:
+  void SetUp() override {
+    sing_for(5s);
+    for (Phone* phone : {&ana, &ben}) phone->go_offline();
+    std::vector<load::NodeRef> mixers = load::list_nodes({});
+    std::erase_if(mixers, [](const auto& node) { return node.role != load::Role::kMixer; });
+    ASSERT_TRUE(cluster.apply_fault({}, mixers));
+    world.run_for(1s);
+    ASSERT_TRUE(cluster.undo_fault({}, mixers));
+    for (int count = 0; count < 20 && !try_command(pb::COMMAND_SEEK); ++count) world.run_for(1s);
+    world.run_for(20s);
+  }
+
+  Result<pb::RoomEvent> try_command(pb::CommandKind kind) {
+    pb::Command command;
+    command.set_kind(kind);
+    command.set_user_id("ana");
+    return world.wait_for(backend.send_command(take_id.room_id, command));
+  }
+
+  void expect_removal_to_wait() {
+    const Result<pb::RoomEvent> removal = try_command(pb::COMMAND_REMOVE);
+    ASSERT_TRUE(removal.has_error(ErrorCode::kUnavailable));
+    EXPECT_THAT(removal.error().message, testing::HasSubstr("\"ana\" may be singing offline"));
+  }
+};
+
+TEST_F(SkippedClockTest, WaitingRemovalDelaysNoTimeoutTakeErasureOrClose) {
+  expect_removal_to_wait();
+  world.run_for(protocol::kMemberTimeout);
+  EXPECT_EQ(world.wait_for(backend.get_room(take_id.room_id))->members_size(), 0);
+  EXPECT_TRUE(world.wait_for(backend.erase_user("ana"))->is_complete());
+  const Phone& cem = add_phone("cem");
+  world.run_for(2s);
+  sing_for(3s);
+  expect_removal_to_wait();
+  apply_command(pb::COMMAND_CLOSE);
+  expect_whole_stem(read_finished_take(), cem, 2s);
+  EXPECT_TRUE(world.wait_for(backend.get_room(take_id.room_id)).has_error(ErrorCode::kNotFound));
+}
+
 TEST_F(OutageTest, PrimaryThatResumesAfterTheRoomHasClosedChangesNoTake) {
   sing_for(5s);
   const std::string primary = world.wait_for(backend.get_room(take_id.room_id))->primary();

@@ -52,6 +52,13 @@ std::vector<TakeFence> list_required_fences(const pb::RoomRecord& record,
   return {fences.begin(), fences.end()};
 }
 
+const pb::RoomEvent& choose_due_event(const pb::RoomRecord& record,
+                                      const std::vector<pb::RoomEvent>& events) {
+  const auto unfenced = std::ranges::find_if(
+      events, [&](const auto& event) { return list_required_fences(record, event).empty(); });
+  return unfenced != events.end() ? *unfenced : events.front();
+}
+
 void update_fence_numbers(pb::RoomRecord& record, const pb::RoomEvent& event) {
   for (pb::TakeDescription& take : *record.mutable_open_takes()) {
     for (pb::Participant& participant : *take.mutable_participants()) {

@@ -21,6 +21,11 @@ struct TakeFence {
 std::vector<TakeFence> list_required_fences(const pb::RoomRecord& record,
                                             const pb::RoomEvent& event);
 
+/// Returns the first of `events` that needs no fence, or else the first, so that none waits for
+/// the stores behind another. Requires an event.
+const pb::RoomEvent& choose_due_event(const pb::RoomRecord& record,
+                                      const std::vector<pb::RoomEvent>& events);
+
 /// Call before `event` is applied to the record's capture windows.
 void update_fence_numbers(pb::RoomRecord& record, const pb::RoomEvent& event);
 

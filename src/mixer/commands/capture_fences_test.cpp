@@ -61,6 +61,14 @@ TEST_F(UnsettledCaptureTest, OutlastsTheSealOfAnEarlierTake) {
   EXPECT_EQ(fences[0].take_number, third_take_number);
 }
 
+TEST_F(UnsettledCaptureTest, SealThatNeedsAFenceDelaysNoSeatTimeout) {
+  std::vector events{make_mixer_event(pb::COMMAND_SEAL_TAKE)};
+  events[0].mutable_command()->set_take_number(record_take());
+  EXPECT_EQ(choose_due_event(record, events).command().kind(), pb::COMMAND_SEAL_TAKE);
+  events.emplace_back(make_mixer_event(pb::COMMAND_LEAVE)).mutable_command()->set_user_id("ana");
+  EXPECT_EQ(choose_due_event(record, events).command().kind(), pb::COMMAND_LEAVE);
+}
+
 TEST_F(UnsettledCaptureTest, OutlastsAResumption) {
   time_out_seat("ana");
   ASSERT_TRUE(resume_instance("ana", 1));

@@ -360,7 +360,7 @@ void RoomController::propose_due_events() {
   const auto proposal = [list_events](const pb::RoomRecord& record) -> Result<pb::RoomEvent> {
     const std::vector<pb::RoomEvent> events = list_events(record);
     if (events.empty()) return Error{ErrorCode::kNotFound, "no event is due any more"};
-    return events.front();
+    return choose_due_event(record, events);
   };
   const size_t due_count = list_events(log_->get_record()).size();
   for (size_t index = pending_event_count_; index < due_count; ++index) {
