@@ -170,7 +170,19 @@ def get_event_key(event):
     )
 
 
-# history_unverified belongs to no room, and two of them cannot be told apart.
+# Two history_unverified events have the same key, so only their indexes can be compared.
+unfiltered_feeds = {
+    reader: [
+        get_event_key(event)
+        for call in calls
+        if call["status"] == 200
+        for event in call["response"]["events"]
+    ]
+    for reader, calls in group_by(by_kind["feed"], "reader").items()
+}
+longest_feed = max(unfiltered_feeds.values(), key=len)
+for reader, keys in unfiltered_feeds.items():
+    check("C14 one order of history_unverified", keys == longest_feed[: len(keys)], reader)
 for call in by_kind["feed"]:
     if call["status"] == 200:
         events = call["response"]["events"]
