@@ -42,7 +42,13 @@ export function decodeRoom(state, ownUserId) {
  * @param {Room} room
  * @returns {RoomCommand | null}
  */
-export function decodeCommand({ sequence, command, member }, room) {
+export function decodeCommand({ sequence, command, member, is_capture_position_unknown }, room) {
   if (!PUBLIC_COMMAND_KINDS.has(command.kind)) return null;
-  return { sequence, kind: command.kind, userId: (member ?? command).user_id || null, room };
+  return {
+    sequence,
+    kind: command.kind,
+    userId: (member ?? command).user_id || null,
+    isCapturePositionUnknown: Boolean(is_capture_position_unknown),
+    room,
+  };
 }

@@ -162,6 +162,11 @@ export interface RoomCommand {
     | "set_gain";
   /** The member whom the command concerns. */
   userId: string | null;
+  /**
+   * The room has lost its clock, so this mute, unmute, removal or leave does not apply to what
+   * `userId` may still be singing offline.
+   */
+  isCapturePositionUnknown: boolean;
   /** The room after the command. Play, pause, seek and stop take effect up to 1 s later. */
   room: Room;
 }

@@ -165,7 +165,11 @@ typedef enum CuckooEventType {
   /* The spool cannot write the current take, so a kill would lose its unsaved frames. It comes at
    * most once per take, at its start or when writes begin to fail, and sets the error message. The
    * session goes on. */
-  CUCKOO_EVENT_SPOOL_ERROR
+  CUCKOO_EVENT_SPOOL_ERROR,
+  /* Follows the CUCKOO_EVENT_COMMAND with this `sequence` if the room has lost its clock. That
+   * mute, unmute, removal or leave does not apply to what `user_id` may still be singing offline,
+   * so those frames can reach the take. */
+  CUCKOO_EVENT_CAPTURE_POSITION_UNKNOWN
 } CuckooEventType;
 
 typedef struct CuckooEvent {

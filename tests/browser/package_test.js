@@ -3,10 +3,18 @@ import fs from "node:fs";
 import path from "node:path";
 import { test } from "node:test";
 
+import { decodeCommand } from "../../browser/src/room_view.js";
 import { runProgram, waitUntil } from "../system/cluster.js";
 import { BrowserFixture } from "./fixture.js";
 
 const [VOICE_HZ, BACKING_HZ] = [750, 1500];
+
+test("a command event says if its position in an offline capture is unknown", () => {
+  const isUnknown = (fields) =>
+    decodeCommand({ command: { kind: "remove" }, ...fields }, {}).isCapturePositionUnknown;
+  assert.equal(isUnknown({}), false);
+  assert.equal(isUnknown({ is_capture_position_unknown: true }), true);
+});
 
 test("the installed package sings from another origin", async (t) => {
   const fixture = await BrowserFixture.start(t);

@@ -119,6 +119,9 @@ void EventQueue::on_room_event(const pb::RoomEvent& event, const pb::RoomState& 
   copy_text(event.has_member() ? event.member().user_id() : event.command().user_id(),
             result.user_id);
   push_event(result);
+  if (!event.is_capture_position_unknown()) return;
+  result.type = CUCKOO_EVENT_CAPTURE_POSITION_UNKNOWN;
+  push_event(result);
 }
 
 void EventQueue::on_late_event(const pb::RoomEvent& event, Duration lateness) {

@@ -45,6 +45,22 @@ TEST(EventQueueTest, LateSeekReportsThePositionAtWhichTheMemberJoins) {
   EXPECT_EQ(event.position_entered, 110 * kFrameSamples);
 }
 
+TEST(EventQueueTest, MuteWithoutAPositionIsFollowedByAWarning) {
+  EventQueue queue;
+  session::SessionObserver& observer = queue;
+  pb::RoomEvent mute;
+  mute.mutable_command()->set_kind(pb::COMMAND_SET_MUTED);
+  mute.mutable_command()->set_user_id("ana");
+  observer.on_room_event(mute, {});
+  mute.set_is_capture_position_unknown(true);
+  observer.on_room_event(mute, {});
+  for (int count = 0; count < 2; ++count)
+    EXPECT_EQ(queue.wait_for_event(0s).value().type, CUCKOO_EVENT_COMMAND);
+  const CuckooEvent event = queue.wait_for_event(0s).value();
+  EXPECT_EQ(event.type, CUCKOO_EVENT_CAPTURE_POSITION_UNKNOWN);
+  EXPECT_STREQ(event.user_id, "ana");
+}
+
 TEST(EventQueueTest, EndAfterAnAbandonedFrameIsDataLoss) {
   EventQueue queue;
   session::SessionObserver& observer = queue;
