@@ -77,10 +77,14 @@ export async function runStage(client, attendance) {
   runPeriodically(requestLinks, TAKE_LINK_INTERVAL_MS, signal);
   if (hostControls) runPeriodically(() => hostControls.refresh(), HOST_REFRESH_INTERVAL_MS, signal);
   client.on("command", ({ kind }) => kind === "close" && requestLinks().catch(console.warn));
+  client.on("command", ({ kind, isCapturePositionUnknown }) => {
+    if (hostControls && (isCapturePositionUnknown || kind === "play"))
+      setVisible({ "#offline-capture": isCapturePositionUnknown });
+  });
 
   /** @type {CuckooError | null} */
   const error = await new Promise((resolve) => client.on("ended", resolve));
   controller.abort();
-  setVisible({ "#connection": false });
+  setVisible({ "#connection": false, "#offline-capture": false });
   return { error, hasLeft };
 }
