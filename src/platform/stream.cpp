@@ -5,6 +5,12 @@ namespace {
 constexpr int kSamplesPerIdleTimeout = 10;
 }
 
+Future<Status> Stream::write_parts(std::span<const std::string_view> parts) {
+  std::string bytes;
+  for (const std::string_view part : parts) bytes += part;
+  return write_all(std::move(bytes));
+}
+
 void Stream::set_deadline(Time deadline) {
   idle_timer_.reset();
   schedule_check(deadline);

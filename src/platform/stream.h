@@ -2,6 +2,7 @@
 
 #include <memory>
 #include <optional>
+#include <span>
 #include <string>
 
 #include "base/datagram.h"
@@ -20,6 +21,8 @@ class Stream : public std::enable_shared_from_this<Stream> {
   /// Returns bytes that stay valid until the next read, or none at the end of the stream.
   virtual Future<Result<std::string_view>> read_some() = 0;
   virtual Future<Status> write_all(std::string bytes) = 0;
+  /// Writes the concatenation of `parts`, which need not outlive the call.
+  virtual Future<Status> write_parts(std::span<const std::string_view> parts);
   /// Makes pending and later operations fail. None of them resolves before close() returns.
   virtual void close() = 0;
   /// True if neither end has closed the stream and there is nothing to read.

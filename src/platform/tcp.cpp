@@ -25,6 +25,7 @@ using boost::system::error_code;
 constexpr Duration kHandshakeTimeout = 5s;
 constexpr Duration kConnectionAttemptDelay = 250ms;
 constexpr Duration kAcceptRetryDelay = 100ms;
+constexpr size_t kMaxRetainedBufferBytes = 384 << 10;
 
 /// Doubles whenever a read fills it, and halves after many small reads.
 class ReadBuffer {
@@ -102,8 +103,24 @@ class TcpStream final : public Stream {
 
   Future<Status> write_all(std::string bytes) override {
     if (!tls_) return send_bytes(std::move(bytes));
+    if (tls_->get_record_writer() != nullptr) return write_parts({{bytes}});
     const Status status = tls_->encrypt_bytes(bytes);
     return status ? send_bytes(tls_->extract_output()) : make_ready_future(status);
+  }
+
+  Future<Status> write_parts(std::span<const std::string_view> parts) override {
+    RecordWriter* const writer = tls_ ? tls_->get_record_writer() : nullptr;
+    if (writer == nullptr) return Stream::write_parts(parts);
+    // A thread's streams share the buffer, so that it stays in the CPU's cache.
+    thread_local std::string buffer;
+    const std::string_view records = writer->encrypt_parts(parts, buffer);
+    const ssize_t sent_size = ::send(socket_.native_handle(), records.data(), records.size(),
+                                     MSG_DONTWAIT | MSG_NOSIGNAL);
+    // After an error, this repeats the system call and reports its result.
+    Future<Status> sending =
+        send_bytes(std::string(records.substr(std::max(sent_size, ssize_t{0}))));
+    if (buffer.size() > kMaxRetainedBufferBytes) std::string().swap(buffer);
+    return sending;
   }
 
   void close() override {

@@ -58,6 +58,10 @@ TlsSession::TlsSession(TlsContext context, const std::string& server_name)
   }
 }
 
+TlsSession& TlsSession::get_owner(const SSL* session) {
+  return *static_cast<TlsSession*>(BIO_get_data(SSL_get_rbio(session)));
+}
+
 Result<bool> TlsSession::continue_handshake() {
   ERR_clear_error();
   const int error = SSL_get_error(session_.get(), SSL_do_handshake(session_.get()));
@@ -66,6 +70,8 @@ Result<bool> TlsSession::continue_handshake() {
 }
 
 Status TlsSession::encrypt_bytes(std::string_view plaintext) {
+  // OpenSSL would repeat the writer's nonces.
+  CUCKOO_CHECK(!writer_);
   if (plaintext.empty()) return {};
   output_.reserve(output_.size() + plaintext.size() + plaintext.size() / 256 + 64);
   size_t size = 0;
@@ -74,8 +80,16 @@ Status TlsSession::encrypt_bytes(std::string_view plaintext) {
 }
 
 size_t TlsSession::decrypt_input(std::span<char> plaintext) {
-  ERR_clear_error();
   size_t total_size = 0;
+  if (reader_) {
+    while (has_input() && !end_status_) {
+      const Result<size_t> size = reader_->decrypt_record(input_, plaintext.data() + total_size);
+      if (!size) end_status_ = size.error();
+      total_size += size ? *size : 0;
+    }
+    return total_size;
+  }
+  ERR_clear_error();
   for (size_t size = 0; has_input() && !end_status_; total_size += std::exchange(size, 0)) {
     const std::span<char> rest = plaintext.subspan(total_size);
     if (SSL_read_ex(session_.get(), rest.data(), rest.size(), &size) == 1) continue;

@@ -1,26 +1,11 @@
 #include "mixer/realtime/session_cipher.h"
 
 #ifdef __x86_64__
-#include <intel-ipsec-mb.h>
-
-#include "base/check.h"
+#include "protocol/cipher_manager.h"
 
 namespace cuckoo::mixer {
-namespace {
 
-/// Holds the functions for this CPU. Those used here do not change it, so threads share it.
-const IMB_MGR& get_cipher_manager() {
-  static const IMB_MGR* const manager = [] {
-    IMB_MGR* result = alloc_mb_mgr(0);
-    CUCKOO_CHECK(result != nullptr);
-    init_mb_mgr_auto(result, nullptr);
-    CUCKOO_CHECK(imb_get_errno(result) == 0);
-    return result;
-  }();
-  return *manager;
-}
-
-}  // namespace
+using protocol::get_cipher_manager;
 
 SessionCipher::SessionCipher(const protocol::Key& key) {
   static_assert(sizeof(gcm_key_data) <= sizeof key_data_);

@@ -1,1 +1,5 @@
 cuckoo_add_module(platform_server DEPENDS cuckoo_cluster cuckoo_platform cuckoo_xdp PkgConfig::libxdp)
+if(CMAKE_SYSTEM_PROCESSOR STREQUAL x86_64)
+  find_library(CUCKOO_IPSEC_MB_LIBRARY IPSec_MB REQUIRED)
+  target_link_libraries(cuckoo_platform_server PUBLIC ${CUCKOO_IPSEC_MB_LIBRARY})
+endif()

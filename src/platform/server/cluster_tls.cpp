@@ -4,11 +4,13 @@
 #include <openssl/ssl.h>
 
 #include <algorithm>
+#include <boost/algorithm/hex.hpp>
 
 #include "base/check.h"
 #include "base/log.h"
 #include "base/text.h"
 #include "platform/event_loop.h"
+#include "platform/server/tls_records.h"
 
 namespace cuckoo::platform {
 namespace {
@@ -68,6 +70,25 @@ unsigned find_key(SSL* session, const char* identity, unsigned char* key, unsign
   return 0;
 }
 
+#ifdef __x86_64__
+/// `text` is a line of the SSLKEYLOGFILE format, which is how OpenSSL exports traffic secrets.
+void adopt_traffic_secret(const SSL* session, const char* text) {
+  const std::string_view line = text;
+  const bool is_for_client = line.starts_with("CLIENT_TRAFFIC_SECRET_0 ");
+  if (!is_for_client && !line.starts_with("SERVER_TRAFFIC_SECRET_0 ")) return;
+  const std::string_view digits = line.substr(line.rfind(' ') + 1);
+  protocol::Key secret;
+  CUCKOO_CHECK(digits.size() == 2 * secret.size());
+  boost::algorithm::unhex(digits.begin(), digits.end(), secret.data());
+  TlsSession& owner = TlsSession::get_owner(session);
+  if (is_for_client == (SSL_is_server(session) == 1)) {
+    owner.set_record_reader(create_record_reader(secret));
+  } else {
+    owner.set_record_writer(create_record_writer(secret));
+  }
+}
+#endif
+
 }  // namespace
 
 platform::TlsContext create_cluster_tls_context(const std::vector<protocol::Key>& cluster_secrets,
@@ -83,7 +104,11 @@ platform::TlsContext create_cluster_tls_context(const std::vector<protocol::Key>
   SSL_CTX_set_app_data(context, state.get());
   SSL_CTX_set_min_proto_version(context, TLS1_3_VERSION);
   CUCKOO_CHECK(SSL_CTX_set_ciphersuites(context, "TLS_AES_128_GCM_SHA256") == 1);
+  // A ticket would also use the first nonce of the server's RecordWriter.
   SSL_CTX_set_num_tickets(context, 0);
+#ifdef __x86_64__
+  SSL_CTX_set_keylog_callback(context, adopt_traffic_secret);
+#endif
   SSL_CTX_set_psk_client_callback(context, offer_key);
   SSL_CTX_set_psk_server_callback(context, find_key);
   return {state, context};

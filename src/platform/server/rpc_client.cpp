@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <deque>
+
 namespace cuckoo::platform {
 namespace {
 
@@ -9,7 +11,7 @@ namespace {
 constexpr Duration kConnectTimeout = 1500ms;
 constexpr Duration kLivenessInterval = 500ms;
 constexpr size_t kMaxUnsentBytes = 2 * Transport::kMaxMessageBytes;
-/// A batch is held in two more copies while it is sent.
+/// A batch is encrypted as a whole, and then copied to the kernel.
 constexpr size_t kWriteBatchBytes = 64 << 10;
 
 }  // namespace
@@ -42,7 +44,7 @@ Future<> RpcClient::run_connection(platform::Connector& connector, platform::Tls
 Transport::Reply RpcClient::call_method(const std::string& method,
                                         const Transport::RequestParts& parts, Duration timeout) {
   const uint64_t call_id = ++last_call_id_;
-  Call call{.unsent_request = Request{method, parts}};
+  Call call{.unsent_request = Request{.parts = parts}};
   for (const auto& part : parts) call.unsent_request->body_size += part->size();
   Transport::Reply reply = call.promise.get_future();
   std::optional<Error> refusal;
@@ -57,6 +59,8 @@ Transport::Reply RpcClient::call_method(const std::string& method,
     loop_.post_callback([promise = call.promise, refusal] { promise.resolve(*refusal); });
     return reply;
   }
+  append_frame_start({RpcFrame::Kind::kRequest, call_id, method}, call.unsent_request->body_size,
+                     call.unsent_request->frame_start);
   unsent_bytes_ += call.unsent_request->get_queued_size();
   last_call_time_ = loop_.now();
   call.deadline = last_call_time_ + timeout;
@@ -91,22 +95,32 @@ void RpcClient::schedule_write() {
   loop_.post_callback([self = shared_from_this()] { self->write_requests(); });
 }
 
+Future<Status> RpcClient::write_batch() {
+  // The requests own the bytes of `parts`. A deque does not move them.
+  std::deque<Request> requests;
+  std::vector<std::string_view> parts{output_};
+  size_t batch_size = 0;
+  for (auto entry = calls_.upper_bound(last_sent_call_id_);
+       entry != calls_.end() && batch_size < kWriteBatchBytes; ++entry) {
+    const Request& request =
+        requests.emplace_back(*std::exchange(entry->second.unsent_request, std::nullopt));
+    parts.emplace_back(request.frame_start);
+    for (const auto& part : request.parts) parts.emplace_back(*part);
+    batch_size += request.get_queued_size();
+    last_sent_call_id_ = entry->first;
+  }
+  unsent_bytes_ -= batch_size;
+  Future<Status> writing = stream_->write_parts(parts);
+  output_.clear();
+  return writing;
+}
+
 Detached RpcClient::write_requests() {
   const auto self = shared_from_this();
-  while (!is_closed_) {
-    for (auto entry = calls_.upper_bound(last_sent_call_id_);
-         entry != calls_.end() && output_.size() < kWriteBatchBytes; ++entry) {
-      std::optional<Request>& request = entry->second.unsent_request;
-      append_frame_start({RpcFrame::Kind::kRequest, entry->first, std::move(request->method)},
-                         request->body_size, output_);
-      for (const auto& part : request->parts) output_ += *part;
-      unsent_bytes_ -= request->get_queued_size();
-      request.reset();
-      last_sent_call_id_ = entry->first;
-    }
-    if (output_.empty()) break;
+  while (!is_closed_ &&
+         (!output_.empty() || calls_.upper_bound(last_sent_call_id_) != calls_.end())) {
     silent_check_count_ = silent_check_count_.value_or(0);
-    Future<Status> writing = stream_->write_all(std::exchange(output_, {}));
+    Future<Status> writing = write_batch();
     const Status status = co_await writing;
     if (!status) close("connection lost: " + status.error().message);
   }

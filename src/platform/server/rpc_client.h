@@ -29,7 +29,8 @@ class RpcClient : public std::enable_shared_from_this<RpcClient> {
 
  private:
   struct Request {
-    std::string method;
+    /// The header and the method.
+    std::string frame_start;
     Transport::RequestParts parts;
     size_t body_size = 0;
 
@@ -43,6 +44,7 @@ class RpcClient : public std::enable_shared_from_this<RpcClient> {
   };
 
   void schedule_write();
+  Future<Status> write_batch();
   Detached write_requests();
   void handle_frame(RpcFrame frame);
   void schedule_expiry(Time deadline);
@@ -60,7 +62,7 @@ class RpcClient : public std::enable_shared_from_this<RpcClient> {
   uint64_t last_call_id_ = 0;
   uint64_t last_sent_call_id_ = 0;
   size_t unsent_bytes_ = 0;
-  /// Frames for the next write.
+  /// Frames without a call, for the next write.
   std::string output_;
   Time last_call_time_;
   /// When expire_calls() runs next. No call has an earlier deadline.

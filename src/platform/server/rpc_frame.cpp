@@ -28,6 +28,7 @@ bool fill_field(std::string& field, size_t size, std::string_view& input) {
 }  // namespace
 
 void append_frame(const RpcFrame& frame, std::string& output) {
+  output.reserve(output.size() + sizeof(FrameHeader) + frame.method.size() + frame.body.size());
   append_frame_start(frame, frame.body.size(), output);
   output += frame.body;
 }
@@ -35,7 +36,6 @@ void append_frame(const RpcFrame& frame, std::string& output) {
 void append_frame_start(const RpcFrame& frame, size_t body_size, std::string& output) {
   const FrameHeader header{frame.kind, static_cast<uint8_t>(frame.method.size()),
                            static_cast<uint32_t>(body_size), frame.call_id};
-  output.reserve(output.size() + sizeof(header) + frame.method.size() + body_size);
   output.append(reinterpret_cast<const char*>(&header), sizeof(header));
   output += frame.method;
 }
