@@ -11,12 +11,13 @@
 
 namespace cuckoo::mixer {
 
-RoomController::RoomController(MixerContext& context, ThreadHandle& thread,
-                               const pb::RoomRecord& record, RoomTime room_time)
+RoomController::RoomController(MixerContext& context, ThreadHandle& thread, ArenaRecord record,
+                               RoomTime room_time)
     : context_(context),
       snapshot_{.clock_origin = context.environment.scheduler.now() - room_time.time_since_epoch()},
-      room_(context, thread, record.state(), snapshot_.clock_origin),
-      log_(std::make_shared<RoomLog>(context.environment, *this, record, context.commit_estimate)),
+      room_(context, thread, record->state(), snapshot_.clock_origin),
+      log_(std::make_shared<RoomLog>(context.environment, *this, std::move(record),
+                                     context.commit_estimate)),
       standby_sync_(std::make_shared<StandbySync>(context, get_own_id())) {}
 
 void RoomController::start_as_standby(const pb::SyncRoomRequest& request) {
@@ -217,18 +218,17 @@ Duration RoomController::get_unfinished_take_age() const {
   return std::max(Duration(), get_room_time() - get_tick_start(protocol::get_stop_tick(takes[0])));
 }
 
-void RoomController::receive_sync(const pb::SyncRoomRequest& request) {
+void RoomController::receive_sync(const pb::SyncRoomRequest& request, ArenaRecord record) {
   if (request.is_deleted()) return remove_room();
   // The takeover of a mixer that was dropped must not take effect when it is a standby again.
   if (is_primary() && !has_recent_member_packet() &&
-      request.record().state().sequence() > get_state().sequence() &&
-      log_->was_dropped(request.record()))
+      record->state().sequence() > get_state().sequence() && log_->was_dropped(*record))
     return remove_room();
   // The request that set the room clock may have been held up for longer than this one.
   const Time clock_origin = context_.environment.scheduler.now() - Duration(request.room_time_ns());
   if (clock_origin < snapshot_.clock_origin - 1ms) room_.correct_clock(clock_origin);
   const auto self = shared_from_this();
-  log_->adopt_record(request.record());
+  log_->adopt_record(std::move(record));
 }
 
 void RoomController::receive_notice(const Notice& notice) {
@@ -262,8 +262,8 @@ void RoomController::adopt_announcements(ByteSpan bytes) {
 
 void RoomController::adopt_event(const pb::RoomEvent& event) {
   if (protocol::is_user_erased(event)) return;
-  pb::RoomRecord record = log_->get_record();
-  append_event(record, event);
+  ArenaRecord record(log_->get_record());
+  append_event(*record, event);
   log_->adopt_record(std::move(record));
 }
 
@@ -382,11 +382,7 @@ void RoomController::on_record_changed(const pb::Placement& previous_placement) 
   if (placement.SerializeAsString() != previous_placement.SerializeAsString()) placement_age_ = {};
   for (const pb::TakeDescription& take : log_->get_record().open_takes())
     context_.take_writer.save_description(take);
-  sync_standbys();
-  for (const pb::MixerEndpoint& endpoint : previous_placement.mixers()) {
-    if (has_endpoint(placement, endpoint.id())) continue;
-    standby_sync_->send_sync(endpoint, make_sync_request());
-  }
+  sync_standbys(previous_placement);
 }
 
 void RoomController::on_replaced(const pb::Placement& placement) {
@@ -474,17 +470,25 @@ Result<pb::Empty> RoomController::handle_consent_request(const pb::ConsentReques
 
 pb::SyncRoomRequest RoomController::make_sync_request() const {
   pb::SyncRoomRequest request;
-  *request.mutable_record() = log_->get_record();
+  request.set_record(log_->get_record().SerializeAsString());
   request.set_room_time_ns(get_room_time().time_since_epoch().count());
   request.set_member_lease_end_ns(member_lease_end_.time_since_epoch().count());
   *request.mutable_timers() = timeouts_.export_timers();
   return request;
 }
 
-void RoomController::sync_standbys() {
-  for (const pb::MixerEndpoint& endpoint : get_state().placement().mixers()) {
-    if (standby_sync_->is_behind(endpoint.id(), get_state().sequence()))
-      standby_sync_->send_sync(endpoint, make_sync_request());
+void RoomController::sync_standbys(const pb::Placement& previous_placement) {
+  const pb::RoomState& state = get_state();
+  std::optional<pb::SyncRoomRequest> request;
+  const auto send_sync = [&](const pb::MixerEndpoint& endpoint) {
+    if (!request) request = make_sync_request();
+    standby_sync_->send_sync(state, endpoint, *request);
+  };
+  for (const pb::MixerEndpoint& endpoint : state.placement().mixers()) {
+    if (standby_sync_->is_behind(endpoint.id(), state.sequence())) send_sync(endpoint);
+  }
+  for (const pb::MixerEndpoint& endpoint : previous_placement.mixers()) {
+    if (!has_endpoint(state.placement(), endpoint.id())) send_sync(endpoint);
   }
 }
 

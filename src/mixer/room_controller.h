@@ -22,7 +22,7 @@ class RoomController final : public RoomLog::Owner,
                              public std::enable_shared_from_this<RoomController> {
  public:
   /// The room's seats must have been added to `thread`.
-  RoomController(MixerContext& context, ThreadHandle& thread, const pb::RoomRecord& record,
+  RoomController(MixerContext& context, ThreadHandle& thread, ArenaRecord record,
                  RoomTime room_time);
 
   void start_as_standby(const pb::SyncRoomRequest& request);
@@ -51,7 +51,8 @@ class RoomController final : public RoomLog::Owner,
   void discard_unsaved_frames() { room_.discard_unsaved_frames(); }
   /// Time since the oldest stopped, unfinished take ended; 0 if there is none.
   [[nodiscard]] Duration get_unfinished_take_age() const;
-  void receive_sync(const pb::SyncRoomRequest& request);
+  /// `record` is the one in `request`.
+  void receive_sync(const pb::SyncRoomRequest& request, ArenaRecord record);
   Result<pb::Empty> handle_consent_request(const pb::ConsentRequest& request);
   void receive_resignation(const pb::ResignationRequest& request) {
     log_->record_resignation(request.epoch(), request.sequence());
@@ -119,7 +120,9 @@ class RoomController final : public RoomLog::Owner,
   bool try_reserve_deferred_seats();
   void adopt_announcements(ByteSpan bytes);
   void adopt_event(const pb::RoomEvent& event);
-  void sync_standbys();
+  /// Sends the record to the standbys that lack it, and to those that only `previous_placement`
+  /// has.
+  void sync_standbys(const pb::Placement& previous_placement = {});
   [[nodiscard]] pb::SyncRoomRequest make_sync_request() const;
 
   // Periodic work, in room_maintenance.cpp.

@@ -59,9 +59,9 @@ bool RoomTable::has_hung_thread() const {
 }
 
 Result<std::shared_ptr<RoomController>> RoomTable::add_room(std::optional<size_t> thread_index,
-                                                            const pb::RoomRecord& record,
+                                                            ArenaRecord record,
                                                             RoomTime room_time) {
-  const pb::RoomState& state = record.state();
+  const pb::RoomState& state = record->state();
   if (rooms_.contains(state.room_id()))
     return Error{ErrorCode::kConflict, "the mixer already holds this room"};
   if (!thread_index || !threads_[*thread_index].try_add_seats(state.settings().seat_count())) {
@@ -69,8 +69,8 @@ Result<std::shared_ptr<RoomController>> RoomTable::add_room(std::optional<size_t
                                                      protocol::get_seat_price(state.settings()))};
   }
   context_.peers.set_has_rooms(true);
-  return rooms_[state.room_id()] =
-             std::make_shared<RoomController>(context_, threads_[*thread_index], record, room_time);
+  return rooms_[state.room_id()] = std::make_shared<RoomController>(
+             context_, threads_[*thread_index], std::move(record), room_time);
 }
 
 Future<Result<pb::RoomState>> RoomTable::create_room(pb::CreateRoomRequest request) {
@@ -109,7 +109,7 @@ Future<Result<pb::RoomState>> RoomTable::create_room(pb::CreateRoomRequest reque
                        context_.environment.scheduler.get_wall_time() - room_age);
   if (request.coordinator_unix_ms() != 0)
     record.set_coordinator_clock_origin_unix_ms(request.coordinator_unix_ms() - room_age / 1ms);
-  const auto room = add_room(thread_index, record, RoomTime(room_age));
+  const auto room = add_room(thread_index, ArenaRecord(record), RoomTime(room_age));
   if (!room) co_return room.error();
   auto start =
       (*room)->start_as_primary(placement.epoch(), 0, cluster::make_claim_transaction(request));
@@ -140,7 +140,7 @@ Future<Result<pb::RoomState>> RoomTable::recover_room(pb::RecoverRoomRequest req
       context_.planner.choose_recovery_thread(protocol::get_seat_price(state.settings()));
   const bool defers_seats = !thread_index && request.may_defer_seats();
   if (defers_seats) thread_index = context_.planner.find_least_loaded_thread();
-  const auto room = add_room(thread_index, record, clock->room_time);
+  const auto room = add_room(thread_index, ArenaRecord(record), clock->room_time);
   if (!room) co_return room.error();
   (*room)->await_member_leases();
   if (clock->interrupts_song) (*room)->interrupt_song();
@@ -153,30 +153,33 @@ Future<Result<pb::RoomState>> RoomTable::recover_room(pb::RecoverRoomRequest req
 }
 
 Result<pb::Empty> RoomTable::sync_room(const pb::SyncRoomRequest& request) {
-  const auto room = rooms_.find(request.record().state().room_id());
-  if (room != rooms_.end()) {
-    if (room->second->is_established()) {
-      room->second->receive_sync(request);
-    } else if (is_superseded_by(room->second->get_state(), request.record().state())) {
+  ArenaRecord record;
+  if (!record->ParseFromString(request.record()))
+    return Error{ErrorCode::kInvalidArgument, "the record of a SyncRoomRequest is malformed"};
+  const RoomId room_id = record->state().room_id();
+  if (RoomController* room = find_room(room_id)) {
+    if (room->is_established()) {
+      room->receive_sync(request, std::move(record));
+    } else if (is_superseded_by(room->get_state(), record->state())) {
       // This mixer's pending write will fail, which a slow etcd can take seconds to report.
-      room->second->remove_room();
+      room->remove_room();
     } else {
       return Error{ErrorCode::kUnavailable, "this mixer is trying to place the same room"};
     }
-    if (rooms_.contains(request.record().state().room_id())) return pb::Empty();
+    if (rooms_.contains(room_id) || request.is_deleted()) return pb::Empty();
+    // The record can name another thread, or the same one in a new role.
+    return sync_room(request);
   }
-  for (const ThreadHandle& thread : threads_) {
-    if (request.is_deleted() ||
-        !has_endpoint(request.record().state().placement(), thread.get_endpoint().id()))
-      continue;
-    if (std::cmp_greater(request.record().state().settings().seat_count(),
-                         count_free_standby_seats(thread)))
-      return Error{ErrorCode::kNoCapacity, "the mixer has no space for another standby room"};
-    const auto standby =
-        add_room(thread.get_index(), request.record(), RoomTime(Duration(request.room_time_ns())));
-    if (!standby) return standby.error();
-    (*standby)->start_as_standby(request);
-  }
+  const auto thread = std::ranges::find_if(threads_, [&](const ThreadHandle& candidate) {
+    return has_endpoint(record->state().placement(), candidate.get_endpoint().id());
+  });
+  if (request.is_deleted() || thread == threads_.end()) return pb::Empty();
+  if (std::cmp_greater(record->state().settings().seat_count(), count_free_standby_seats(*thread)))
+    return Error{ErrorCode::kNoCapacity, "the mixer has no space for another standby room"};
+  const auto standby =
+      add_room(thread->get_index(), std::move(record), RoomTime(Duration(request.room_time_ns())));
+  if (!standby) return standby.error();
+  (*standby)->start_as_standby(request);
   return pb::Empty();
 }
 

@@ -26,8 +26,7 @@ class RoomTable {
  private:
   [[nodiscard]] bool has_hung_thread() const;
   Result<std::shared_ptr<RoomController>> add_room(std::optional<size_t> thread_index,
-                                                   const pb::RoomRecord& record,
-                                                   RoomTime room_time);
+                                                   ArenaRecord record, RoomTime room_time);
 
   MixerContext& context_;
   std::deque<ThreadHandle>& threads_;

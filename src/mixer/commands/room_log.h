@@ -4,6 +4,7 @@
 
 #include "cluster/feed_events.h"
 #include "cluster/shared_lease.h"
+#include "mixer/commands/arena_record.h"
 #include "mixer/commands/record_commit.h"
 #include "mixer/commands/room_record.h"
 #include "protocol/packet_type.h"
@@ -68,7 +69,7 @@ class RoomLog : public std::enable_shared_from_this<RoomLog> {
   /// event that already has a sequence number is returned to the proposer and not appended.
   using Proposal = std::function<Result<pb::RoomEvent>(const pb::RoomRecord&)>;
 
-  RoomLog(Environment environment, Owner& owner, pb::RoomRecord record,
+  RoomLog(Environment environment, Owner& owner, ArenaRecord record,
           CommitEstimate& commit_estimate);
 
   /// Writes the record, and claims it, if its revision in etcd is still `revision` (0: absent).
@@ -84,7 +85,7 @@ class RoomLog : public std::enable_shared_from_this<RoomLog> {
   /// The record's commands remain under a lease of `shared_lease`, for their retries.
   Future<Status> delete_record(cluster::SharedLease& shared_lease);
   /// Takes over a record that has been announced elsewhere, if it is newer.
-  void adopt_record(pb::RoomRecord record);
+  void adopt_record(ArenaRecord record);
   /// This mixer will not move the positions in `revision` of the record.
   void record_consent(cluster::Revision revision) {
     consented_revision_ = std::max(consented_revision_, revision);
@@ -103,7 +104,8 @@ class RoomLog : public std::enable_shared_from_this<RoomLog> {
   }
   void close();
 
-  [[nodiscard]] const pb::RoomRecord& get_record() const { return record_; }
+  /// The reference is valid until the record changes.
+  [[nodiscard]] const pb::RoomRecord& get_record() const { return *record_; }
   /// True if a placement of `record` that this mixer has not heard of leaves it out.
   [[nodiscard]] bool was_dropped(const pb::RoomRecord& record) const;
   [[nodiscard]] bool is_primary() const { return owner_ != nullptr && owner_->get_primary_epoch(); }
@@ -137,7 +139,7 @@ class RoomLog : public std::enable_shared_from_this<RoomLog> {
            resignation_.tick >= events.tick;
   }
   [[nodiscard]] bool is_claimed() const {
-    return record_.state().placement().epoch() == owner_->get_primary_epoch();
+    return record_->state().placement().epoch() == owner_->get_primary_epoch();
   }
   [[nodiscard]] Tick get_earliest_tick() const;
   /// When a write that starts now is expected to be announced.
@@ -150,7 +152,7 @@ class RoomLog : public std::enable_shared_from_this<RoomLog> {
   [[nodiscard]] bool has_movable_event(const pb::RoomRecord& draft) const {
     return get_notice_period(draft) || get_time_to_interruption(draft);
   }
-  [[nodiscard]] pb::RoomRecord reschedule_events(const pb::RoomRecord& draft) const;
+  void reschedule_events(ArenaRecord& draft) const;
   void append_to_draft(pb::RoomRecord& draft, pb::RoomEvent& event) const;
   /// Resolves with true if nobody can have heard of the events that the write of `stored` added.
   Future<bool> check_unannounced(const pb::RoomRecord& stored, cluster::Revision revision);
@@ -158,18 +160,18 @@ class RoomLog : public std::enable_shared_from_this<RoomLog> {
   void inherit_commit_latency(const pb::RoomRecord& stored);
   void append_claim(pb::RoomRecord& draft);
   Detached run_writer();
-  Future<Result<pb::RoomRecord>> load_draft();
+  Future<Result<ArenaRecord>> load_draft();
   void fill_batch(pb::RoomRecord& draft);
-  Future<> write_batch(pb::RoomRecord draft, bool must_write);
+  Future<> write_batch(ArenaRecord draft, bool must_write);
   Future<bool> prepare_announcement(const pb::RoomRecord& draft, Duration notice_period);
   /// For both, `draft` must outlive the call.
-  Future<> choose_unasked_standbys(pb::RoomRecord& draft, bool is_rewrite);
-  Future<Result<cluster::Revision>> commit_draft(pb::RoomRecord& draft, bool is_rewrite);
+  Future<> choose_unasked_standbys(ArenaRecord& draft, bool is_rewrite);
+  Future<Result<cluster::Revision>> commit_draft(ArenaRecord& draft, bool is_rewrite);
   /// Tells the standbys if `events` are still unannounced when it is too late to announce them.
   Detached report_position_expiry(WrittenEvents events);
   /// Returns true if that has freed positions of `draft` to move.
   bool apply_late_resignation(pb::RoomRecord& draft);
-  Future<Status> commit_and_announce(pb::RoomRecord draft);
+  Future<Status> commit_and_announce(ArenaRecord draft);
   /// Frees an entry of the queue, if it has an attempt that a later one repeats.
   void drop_retried_request(uint64_t new_command_id);
   void fail_requests(const Error& error);
@@ -178,7 +180,7 @@ class RoomLog : public std::enable_shared_from_this<RoomLog> {
   Owner* owner_;
   const std::string key_;
   /// Holds only announced events.
-  pb::RoomRecord record_;
+  ArenaRecord record_;
   /// Absent if etcd may hold something other than `record_`.
   std::optional<cluster::Revision> revision_;
   /// Of the record in `revision_`, whose events the feed has, announced or not.

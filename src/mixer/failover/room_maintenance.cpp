@@ -518,7 +518,7 @@ Detached RoomController::delete_room() {
   pb::SyncRoomRequest request = make_sync_request();
   request.set_is_deleted(true);
   for (const pb::MixerEndpoint& endpoint : get_state().placement().mixers())
-    standby_sync_->send_sync(endpoint, request);
+    standby_sync_->send_sync(get_state(), endpoint, request);
   remove_room();
 }
 

@@ -127,37 +127,42 @@ std::optional<ErrorCode> StandbySync::find_consent_error(uint32_t endpoint_id) c
   return failure->second.code;
 }
 
-Detached StandbySync::send_sync(pb::MixerEndpoint endpoint, pb::SyncRoomRequest request) {
+void StandbySync::send_sync(const pb::RoomState& state, const pb::MixerEndpoint& endpoint,
+                            const pb::SyncRoomRequest& request) {
+  run_sync({endpoint.id(), endpoint.node_id(), has_endpoint(state.placement(), endpoint.id()),
+            state.sequence(), request});
+}
+
+Detached StandbySync::run_sync(Sync sync) {
   const auto self = shared_from_this();
-  const pb::RoomState& state = request.record().state();
-  const bool is_listed = has_endpoint(state.placement(), endpoint.id());
-  if (!is_listed) standbys_.erase(endpoint.id());
+  if (!sync.is_listed) standbys_.erase(sync.endpoint_id);
   // A mixer without etcd has no other way to learn that its room was placed again.
-  const std::string* address = context_.directory.find_last_rpc_address(endpoint.node_id());
-  if (address == nullptr || endpoint.id() == own_id_) co_return;
+  const std::string* address = context_.directory.find_last_rpc_address(sync.node_id);
+  if (address == nullptr || sync.endpoint_id == own_id_) co_return;
   const bool is_first =
-      is_listed && std::exchange(standbys_[endpoint.id()].sequence, state.sequence()) == 0;
-  if (is_first || (is_listed && request.is_deleted()))
-    standbys_[endpoint.id()].may_have_late_clock = !request.is_deleted();
+      sync.is_listed && std::exchange(standbys_[sync.endpoint_id].sequence, sync.sequence) == 0;
+  if (is_first || (sync.is_listed && sync.request.is_deleted()))
+    standbys_[sync.endpoint_id].may_have_late_clock = !sync.request.is_deleted();
   const Time start_time = context_.environment.scheduler.now();
   // A standby that has consented cannot move the positions, so it must learn of them by any path.
-  const bool is_urgent = is_listed && std::exchange(standbys_[endpoint.id()].has_consented, false);
-  auto call = is_urgent
-                  ? context_.relay.call<pb::Empty>(endpoint.node_id(), request, kSyncTimeout)
-                  : context_.environment.transport.call<pb::Empty>(*address, request, kSyncTimeout);
+  const bool is_urgent =
+      sync.is_listed && std::exchange(standbys_[sync.endpoint_id].has_consented, false);
+  auto call = is_urgent ? context_.relay.call<pb::Empty>(sync.node_id, sync.request, kSyncTimeout)
+                        : context_.environment.transport.call<pb::Empty>(*address, sync.request,
+                                                                         kSyncTimeout);
   const auto reply = co_await call;
-  has_reached_standby_ |= reply && is_listed;
-  const auto standby = standbys_.find(endpoint.id());
+  has_reached_standby_ |= reply && sync.is_listed;
+  const auto standby = standbys_.find(sync.endpoint_id);
   if (standby == standbys_.end()) co_return;
   standby->second.has_refused = reply.has_error(ErrorCode::kNoCapacity);
   if (!reply) standby->second.sequence = 0;
   const Duration delay = context_.environment.scheduler.now() - start_time;
   const bool is_slow = delay > kMaxFirstSyncDelay;
   // Only the newest record is sent again.
-  if (is_slow && standby->second.sequence != state.sequence()) co_return;
+  if (is_slow && standby->second.sequence != sync.sequence) co_return;
   if (std::exchange(standby->second.may_have_late_clock, false) && is_slow) {
-    request.set_room_time_ns(request.room_time_ns() + delay.count());
-    send_sync(std::move(endpoint), std::move(request));
+    sync.request.set_room_time_ns(sync.request.room_time_ns() + delay.count());
+    run_sync(std::move(sync));
   }
 }
 

@@ -27,8 +27,9 @@ class StandbySync : public std::enable_shared_from_this<StandbySync> {
   void send_position_expiry(const pb::RoomState& state, protocol::Epoch epoch, Tick tick);
   /// The error with which the standby has just failed to consent, if it has.
   [[nodiscard]] std::optional<ErrorCode> find_consent_error(uint32_t endpoint_id) const;
-  /// Does nothing for this mixer's own endpoint.
-  Detached send_sync(pb::MixerEndpoint endpoint, pb::SyncRoomRequest request);
+  /// `state` is that of the request's record. Does nothing for this mixer's own endpoint.
+  void send_sync(const pb::RoomState& state, const pb::MixerEndpoint& endpoint,
+                 const pb::SyncRoomRequest& request);
   /// True unless the standby has the record at `sequence`, or is being sent it.
   [[nodiscard]] bool is_behind(uint32_t endpoint_id, uint32_t sequence) const;
   /// True if the standby had no space for the room when it was last sent the record.
@@ -53,6 +54,16 @@ class StandbySync : public std::enable_shared_from_this<StandbySync> {
     Time expiry_time;
   };
 
+  struct Sync {
+    uint32_t endpoint_id = 0;
+    std::string node_id;
+    /// The record's placement lists the endpoint.
+    bool is_listed = false;
+    uint32_t sequence = 0;
+    pb::SyncRoomRequest request;
+  };
+
+  Detached run_sync(Sync sync);
   Future<Result<pb::Empty>> call_standby(const pb::MixerEndpoint& endpoint,
                                          const pb::ConsentRequest& request);
   Future<bool> send_consent_request(const pb::MixerEndpoint& endpoint, pb::ConsentRequest request);
