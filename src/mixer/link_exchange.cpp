@@ -6,9 +6,11 @@ namespace {
 constexpr Duration kLinkExchangeInterval = kMaintenanceInterval;
 constexpr Duration kLinkExchangeTimeout = 1s;
 
-void send_link_shares(const MixerContext& context, const RoomTable& rooms) {
+void send_link_shares(MixerContext& context, const RoomTable& rooms) {
   std::map<std::string_view, pb::LinkSharesRequest> requests;
-  for (const auto& [room_id, room] : rooms.get_rooms()) {
+  for (const RoomId room_id : std::exchange(context.unshared_link_room_ids, {})) {
+    RoomController* room = rooms.find_room(room_id);
+    if (room == nullptr) continue;
     const TakeLinks::Shares shares = room->get_take_links().export_shares();
     if (shares.empty()) continue;
     for (const pb::MixerEndpoint& mixer : room->get_state().placement().mixers()) {
@@ -27,7 +29,7 @@ void send_link_shares(const MixerContext& context, const RoomTable& rooms) {
 
 }  // namespace
 
-Detached exchange_link_shares(const MixerContext& context, const RoomTable& rooms) {
+Detached exchange_link_shares(MixerContext& context, const RoomTable& rooms) {
   context.environment.transport.set_handler<pb::LinkSharesRequest>(
       [&rooms](const pb::LinkSharesRequest& request) {
         for (const pb::LinkSharesRequest::Room& entry : request.rooms()) {

@@ -304,11 +304,8 @@ class MixerNode final : public Mixer, private store::CaptureAuthority {
     pb::MixerLoad load;
     load.set_seat_capacity(context_.is_draining ? 0 : planner_.get_seat_capacity());
     load.set_reserved_seats(planner_.get_reserved_seats());
-    for (const auto& [room_id, room] : rooms_.get_rooms()) {
-      if (!room->is_primary()) continue;
-      load.set_room_count(load.room_count() + 1);
-      load.set_member_count(load.member_count() + room->get_state().members_size());
-    }
+    load.set_room_count(context_.room_counts.primary_count);
+    load.set_member_count(context_.room_counts.primary_member_count);
     load.set_standby_room_count(rooms_.get_rooms().size() - load.room_count());
     for (const ThreadCounters& counters : counters_) {
       load.set_takeover_count(load.takeover_count() + counters.takeovers);
@@ -326,14 +323,7 @@ class MixerNode final : public Mixer, private store::CaptureAuthority {
 
   /// True if several of this mixer's rooms have members, but none of those is connected to it.
   [[nodiscard]] bool is_cut_off_from_members() const {
-    if (environment_.scheduler.now() < cut_off_until_) return true;
-    size_t occupied_room_count = 0;
-    for (const auto& [room_id, room] : rooms_.get_rooms()) {
-      if (room->has_connected_member()) return false;
-      occupied_room_count += room->get_state().members().empty() ? 0 : 1;
-    }
-    if (occupied_room_count > 1) cut_off_until_ = environment_.scheduler.now() + 1s;
-    return occupied_room_count > 1;
+    return context_.room_counts.connected_count == 0 && context_.room_counts.occupied_count > 1;
   }
 
   [[nodiscard]] pb::PeerStatus get_peer_status() const {
@@ -371,8 +361,6 @@ class MixerNode final : public Mixer, private store::CaptureAuthority {
   std::vector<Time> quarantine_end_times_;
   RoomTable rooms_{context_, threads_};
   ControlStatistics statistics_;
-  /// Caches is_cut_off_from_members(), which visits every room before it returns true.
-  mutable Time cut_off_until_ = Time::min();
 };
 
 }  // namespace

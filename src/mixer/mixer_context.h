@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "cluster/relay.h"
 #include "cluster/shared_lease.h"
 #include "mixer/admission/capacity_planner.h"
@@ -16,6 +18,22 @@ inline Time align_wakeup(Time time, Duration step) {
   return time - time.time_since_epoch() % step + step;
 }
 
+/// Sums over rooms, which each room keeps up to date, so that no poll visits them all.
+struct RoomCounts {
+  void replace_part(const RoomCounts& previous, const RoomCounts& current) {
+    primary_count += current.primary_count - previous.primary_count;
+    primary_member_count += current.primary_member_count - previous.primary_member_count;
+    occupied_count += current.occupied_count - previous.occupied_count;
+    connected_count += current.connected_count - previous.connected_count;
+  }
+
+  int primary_count = 0;
+  int primary_member_count = 0;
+  /// Rooms that have a member, and those of which one is connected to this mixer.
+  int occupied_count = 0;
+  int connected_count = 0;
+};
+
 /// What the rooms of one mixer share on the control thread.
 struct MixerContext {
   Environment environment;
@@ -28,6 +46,9 @@ struct MixerContext {
   protocol::Key cookie_key{};
   bool is_draining = false;
   std::function<void(RoomId)> erase_room;
+  RoomCounts room_counts;
+  /// Rooms whose link reports have changed since they were last sent to the standbys.
+  std::set<RoomId> unshared_link_room_ids;
   CommitEstimate commit_estimate;
   cluster::RelayTransport relay{environment, directory};
   cluster::SharedLease closed_room_lease{environment};

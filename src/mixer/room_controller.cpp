@@ -49,6 +49,7 @@ void RoomController::remove_room() {
   room_.remove_room();
   room_.get_thread().remove_seats(get_state().settings().seat_count());
   context_.planner.replace_reservation(reservation_, {});
+  update_counts();
   // run_maintenance() keeps this object alive until its next turn.
   context_.erase_room(get_state().room_id());
 }
@@ -358,6 +359,17 @@ void RoomController::update_reservation(const pb::Placement& placement) {
                    drain_target_id_};
   }
   context_.planner.replace_reservation(reservation_, reservation);
+  update_counts();
+}
+
+void RoomController::update_counts() {
+  RoomCounts counts;
+  if (!is_removed_) {
+    const int member_count = get_state().members_size();
+    counts = {is_primary(), is_primary() ? member_count : 0, member_count > 0,
+              has_connected_member()};
+  }
+  context_.room_counts.replace_part(std::exchange(counts_, counts), counts);
 }
 
 int RoomController::count_unreserved_seats() const {

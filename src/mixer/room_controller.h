@@ -116,6 +116,7 @@ class RoomController final : public RoomLog::Owner,
   void set_epoch(protocol::Epoch epoch);
   void take_over();
   void update_reservation(const pb::Placement& placement);
+  void update_counts();
   [[nodiscard]] int count_unreserved_seats() const;
   bool try_reserve_deferred_seats();
   void adopt_announcements(ByteSpan bytes);
@@ -130,8 +131,8 @@ class RoomController final : public RoomLog::Owner,
   /// Does not wait for the next round if etcd counts as lost earlier, because a command is waiting.
   Detached report_etcd_loss();
   Future<QuietRooms::Round> wait_for_round(Time due_time);
-  /// True if rounds would change nothing for `duration`, unless QuietRooms detects a change.
-  [[nodiscard]] bool is_quiet(Duration duration) const;
+  /// True if rounds would only advance `timeouts_`, unless QuietRooms detects a change.
+  [[nodiscard]] bool may_skip_rounds() const;
   Future<> refresh_snapshot();
   [[nodiscard]] protocol::Health get_primary_health() const;
   [[nodiscard]] protocol::Health get_standby_health() const;
@@ -168,6 +169,7 @@ class RoomController final : public RoomLog::Owner,
 
   MixerContext& context_;
   RoomSnapshot snapshot_;
+  RoomTime snapshot_time_;
   RoomHandle room_;
   const std::shared_ptr<RoomLog> log_;
   FormerClockGuard former_clock_guard_;
@@ -182,6 +184,8 @@ class RoomController final : public RoomLog::Owner,
   cluster::Revision vetoed_revision_ = 0;
   RoomTime member_lease_end_;
   CapacityPlanner::Reservation reservation_;
+  /// This room's part of MixerContext::room_counts.
+  RoomCounts counts_;
   std::vector<Promise<Result<pb::Empty>>> takeover_waiters_;
   bool is_first_holder_ = false;
   bool are_seats_deferred_ = false;

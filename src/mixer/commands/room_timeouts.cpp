@@ -50,6 +50,7 @@ void RoomTimeouts::record_observation(const pb::RoomRecord& record, const RoomSn
     timer.silence += observation.elapsed;
     if (seat.is_connected() || timer.join_sequence != seat.join_sequence)
       timer = {seat.join_sequence};
+    timer.is_connected = seat.is_connected();
     if (seat.is_connected()) idle_time_ = {};
     const bool continues_take = seat.join_sequence <= abandoned_take_.sequence ||
                                 seat.saving_take_number == abandoned_take_.number;
@@ -116,10 +117,23 @@ void RoomTimeouts::observe_stopped_take(const pb::RoomState& state, const pb::Ta
   }
 }
 
-bool RoomTimeouts::is_quiet(const pb::RoomRecord& record, Tick end_tick, bool is_primary) const {
+bool RoomTimeouts::is_quiet(const pb::RoomRecord& record, const Observation& period) const {
   const auto is_stopped = [](const pb::TakeDescription& take) { return take.stop_sequence() != 0; };
-  return !record.state().is_closed() && std::ranges::none_of(record.open_takes(), is_stopped) &&
-         (!is_primary || (may_time_out() && !get_due_stop(record, end_tick)));
+  if (record.state().is_closed() || std::ranges::any_of(record.open_takes(), is_stopped))
+    return false;
+  if (!period.is_primary) return true;
+  RoomTimeouts later = *this;
+  later.skip_observations(period.elapsed);
+  return may_time_out() &&
+         later.list_due_events(record, get_tick_at(period.room_time + period.elapsed)).empty();
+}
+
+void RoomTimeouts::skip_observations(Duration elapsed) {
+  store_writable_time_ += elapsed;
+  for (SeatTimer& timer : seat_timers_) {
+    if (!timer.is_connected) timer.silence += elapsed;
+  }
+  if (std::ranges::none_of(seat_timers_, &SeatTimer::is_connected)) idle_time_ += elapsed;
 }
 
 pb::RoomTimers RoomTimeouts::export_timers() const {

@@ -35,10 +35,11 @@ class RoomTimeouts {
     idle_time_ = seat_timers_.at(member.seat_index()).silence = {};
   }
 
-  /// True if no event falls due until `end_tick`, provided that every member stays connected.
-  [[nodiscard]] bool is_quiet(const pb::RoomRecord& record, Tick end_tick, bool is_primary) const;
+  /// True if no event falls due during `period`, which begins at its `room_time`, provided that no
+  /// member connects or disconnects.
+  [[nodiscard]] bool is_quiet(const pb::RoomRecord& record, const Observation& period) const;
   /// Stands for the observations of a quiet room whose stores were writable.
-  void skip_observations(Duration elapsed) { store_writable_time_ += elapsed; }
+  void skip_observations(Duration elapsed);
 
   [[nodiscard]] pb::RoomTimers export_timers() const;
   void import_timers(const pb::RoomTimers& timers);
@@ -55,6 +56,7 @@ class RoomTimeouts {
   struct SeatTimer {
     uint32_t join_sequence = 0;
     Duration silence{};
+    bool is_connected = false;
   };
   /// A participant of a stopped take.
   struct Tail {

@@ -44,7 +44,7 @@ void RoomController::on_record_deleted() {
       for (const RoomSnapshot::Seat& seat : snapshot_.seats) {
         if (!seat.silence) continue;
         take.set_abandoned_tick(
-            std::max(take.abandoned_tick(), get_tick_at(get_room_time() - *seat.silence)));
+            std::max(take.abandoned_tick(), get_tick_at(snapshot_time_ - *seat.silence)));
       }
     }
   }

@@ -10,19 +10,23 @@ Time get_next_round_time(Time now) {
   return align_wakeup(now + kMaintenanceInterval - kMaintenanceStep, kMaintenanceStep);
 }
 
+std::bitset<kMaxSeats> get_connected_seats(const RoomSnapshot& snapshot) {
+  std::bitset<kMaxSeats> seats;
+  for (size_t index = 0; index < kMaxSeats; ++index)
+    seats[index] = snapshot.seats[index].is_connected();
+  return seats;
+}
+
 bool QuietState::matches_snapshot(const RoomSnapshot& snapshot) const {
-  const auto is_absent = [](const RoomSnapshot::Seat& seat) {
-    return seat.join_sequence != 0 && !seat.is_connected();
-  };
   if (snapshot.epoch != epoch || snapshot.sequence != sequence || snapshot.is_health_expired ||
-      snapshot.count_lost_mixers() > 0 || std::ranges::any_of(snapshot.seats, is_absent))
+      snapshot.count_lost_mixers() > 0 || get_connected_seats(snapshot) != connected_seats)
     return false;
   if (is_primary) {
-    return snapshot.sum_longest_gap_frames() <= longest_gap_frame_sum &&
-           std::ranges::any_of(snapshot.seats, &RoomSnapshot::Seat::has_recent_packet);
+    return connected_seats.none() ||
+           (snapshot.sum_longest_gap_frames() <= longest_gap_frame_sum &&
+            std::ranges::any_of(snapshot.seats, &RoomSnapshot::Seat::has_recent_packet));
   }
-  return std::ranges::any_of(snapshot.seats, &RoomSnapshot::Seat::is_connected) &&
-         snapshot.beacon_silence <= 2 * kMaintenanceInterval &&
+  return snapshot.beacon_silence <= 2 * kMaintenanceInterval &&
          snapshot.empty_room_health == protocol::HealthRank::kFull;
 }
 
@@ -50,9 +54,16 @@ Detached QuietRooms::check_batch(ThreadHandle& thread, Time due_time) {
   const bool is_healthy = lateness <= RoomHealth::kStallThreshold && !context_.is_draining &&
                           context_.directory.is_connected(kMaintenanceInterval) &&
                           context_.planner.has_reserve(thread.get_index(), 1);
+  const bool must_review_placements = may_placements_change(thread.get_index());
+  store::GroupSet writable_groups;
   for (Entry& entry : entries) {
-    entry.is_quiet = is_healthy && entry.skipped_time < entry.max_skipped_time &&
-                     context_.take_writer.is_writable(entry.room_id);
+    const Duration max_skipped_time = must_review_placements && entry.state.is_primary
+                                          ? kMaxActivePrimarySkipTime
+                                          : entry.max_skipped_time;
+    entry.is_quiet = is_healthy && entry.skipped_time < max_skipped_time;
+    auto is_writable = writable_groups[store::get_group_index(entry.room_id)];
+    if (entry.is_quiet && !is_writable)
+      entry.is_quiet = is_writable = context_.take_writer.is_writable(entry.room_id);
   }
   start_rounds(entries, lateness);
   if (entries.empty()) co_return;
@@ -66,6 +77,16 @@ Detached QuietRooms::check_batch(ThreadHandle& thread, Time due_time) {
   for (Entry& entry : entries) entry.skipped_time += kMaintenanceInterval;
   if (!entries.empty())
     std::ranges::move(entries, std::back_inserter(get_batch(thread, next_due_time)));
+}
+
+bool QuietRooms::may_placements_change(size_t thread_index) {
+  // By then the peers' status shows the change too.
+  constexpr Duration kMembershipSettleTime = 5s;
+  const Time now = context_.environment.scheduler.now();
+  const uint64_t version = context_.directory.get_version();
+  if (std::exchange(directory_version_, version) != version) directory_change_time_ = now;
+  return directory_change_time_ > now - kMembershipSettleTime ||
+         context_.planner.get_free_seats(thread_index) < 0;
 }
 
 void QuietRooms::start_rounds(std::vector<Entry>& entries, Duration lateness) {

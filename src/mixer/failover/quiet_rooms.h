@@ -1,5 +1,6 @@
 #pragma once
 
+#include <bitset>
 #include <map>
 
 #include "base/future.h"
@@ -12,6 +13,9 @@ class ThreadHandle;
 struct MixerContext;
 
 inline constexpr Duration kMaintenanceInterval = 250ms;
+/// A primary reviews its standbys and updates its link reports once a second, unless it has no
+/// connected member and the mixer's seats and peers need no change.
+inline constexpr Duration kMaxActivePrimarySkipTime = 1s - kMaintenanceInterval;
 /// Rooms whose maintenance rounds are due in one step share a wake-up.
 inline constexpr Duration kMaintenanceStep = kMaintenanceInterval / 5;
 
@@ -20,8 +24,7 @@ Time get_next_round_time(Time now);
 
 /// The state in which a maintenance round has left a room with nothing to decide.
 struct QuietState {
-  /// True if the room still has this state, it has members, and they and its other mixers are all
-  /// connected.
+  /// True if the room still has this state, and its other mixers are all connected.
   [[nodiscard]] bool matches_snapshot(const RoomSnapshot& snapshot) const;
 
   protocol::Epoch epoch = 0;
@@ -29,7 +32,10 @@ struct QuietState {
   bool is_primary = false;
   /// A longer gap starts a round, so that the standbys learn of it before this mixer can crash.
   uint32_t longest_gap_frame_sum = 0;
+  std::bitset<kMaxSeats> connected_seats;
 };
+
+std::bitset<kMaxSeats> get_connected_seats(const RoomSnapshot& snapshot);
 
 /// Lets rooms skip maintenance rounds while nothing happens to them. At the time of a skipped
 /// round, one task checks all such rooms of a mix thread, without visiting their controllers.
@@ -62,10 +68,14 @@ class QuietRooms {
 
   std::vector<Entry>& get_batch(ThreadHandle& thread, Time due_time);
   Detached check_batch(ThreadHandle& thread, Time due_time);
+  /// True if a primary on the thread may have to replace a standby or to move.
+  bool may_placements_change(size_t thread_index);
   /// Removes the entries that are not quiet, and starts their rounds.
   static void start_rounds(std::vector<Entry>& entries, Duration lateness);
 
   const MixerContext& context_;
+  uint64_t directory_version_ = 0;
+  Time directory_change_time_ = Time::min();
   /// By the time of their next check and the index of their thread.
   std::map<std::pair<Time, size_t>, std::vector<Entry>> batches_;
 };

@@ -8,9 +8,9 @@
 namespace cuckoo::mixer {
 namespace {
 
-/// A quiet primary still reviews its standbys and updates its link reports once a second.
-constexpr Duration kMaxPrimarySkipTime = 1s - kMaintenanceInterval;
-constexpr Duration kMaxStandbySkipTime = 4s - kMaintenanceInterval;
+constexpr Duration kMaxActiveStandbySkipTime = 4s - kMaintenanceInterval;
+/// For a room without a connected member.
+constexpr Duration kMaxIdleSkipTime = 10s - kMaintenanceInterval;
 /// Time for clients to open sessions with the target of a drain.
 constexpr Duration kDrainPreparationTime = 750ms;
 /// It is extended to this for a member who needs longer, as through a tunnel.
@@ -79,6 +79,8 @@ Detached RoomController::run_maintenance() {
         {kMaintenanceInterval, is_primary(), observation.is_store_writable, get_room_time()});
     take_links_.record_snapshot(log_->get_record(), snapshot_, get_tick_at(get_room_time()),
                                 is_primary());
+    if (take_links_.has_unexported_change())
+      context_.unshared_link_room_ids.insert(get_state().room_id());
     placement_age_ += kMaintenanceInterval;
     update_fence();
     if (!is_primary()) {
@@ -105,12 +107,20 @@ Detached RoomController::report_etcd_loss() {
 }
 
 Future<QuietRooms::Round> RoomController::wait_for_round(Time due_time) {
-  const Duration max_skipped_time = is_primary() ? kMaxPrimarySkipTime : kMaxStandbySkipTime;
   const QuietState state{epoch_, get_state().sequence(), is_primary(),
-                         snapshot_.sum_longest_gap_frames()};
-  if (state.matches_snapshot(snapshot_) && is_quiet(max_skipped_time + kMaintenanceInterval)) {
-    return context_.quiet_rooms.skip_rounds(room_.get_thread(), room_.get_room(), state, due_time,
-                                            max_skipped_time);
+                         snapshot_.sum_longest_gap_frames(), get_connected_seats(snapshot_)};
+  if (state.matches_snapshot(snapshot_) && may_skip_rounds()) {
+    const auto is_quiet = [this](Duration skipped_time) {
+      return timeouts_.is_quiet(log_->get_record(), {skipped_time + kMaintenanceInterval,
+                                                     is_primary(), true, get_room_time()});
+    };
+    const Duration active_time =
+        is_primary() ? kMaxActivePrimarySkipTime : kMaxActiveStandbySkipTime;
+    const bool is_idle = state.connected_seats.none() && is_quiet(kMaxIdleSkipTime);
+    if (is_idle || is_quiet(active_time)) {
+      return context_.quiet_rooms.skip_rounds(room_.get_thread(), room_.get_room(), state, due_time,
+                                              is_idle ? kMaxIdleSkipTime : active_time);
+    }
   }
   Scheduler& scheduler = context_.environment.scheduler;
   const Promise<QuietRooms::Round> round;
@@ -119,19 +129,25 @@ Future<QuietRooms::Round> RoomController::wait_for_round(Time due_time) {
   return round.get_future();
 }
 
-bool RoomController::is_quiet(Duration duration) const {
+bool RoomController::may_skip_rounds() const {
+  const pb::RoomRecord& record = log_->get_record();
   if (is_removed_ || is_draining() || !log_->is_idle() || !health_.is_stable() ||
-      !has_reported_full_health_ || remaining_fence_time_ > Duration() ||
-      !timeouts_.is_quiet(log_->get_record(), get_tick_at(get_room_time() + duration),
-                          is_primary()))
+      !has_reported_full_health_ || remaining_fence_time_ > Duration())
     return false;
   if (!is_primary()) return true;
   const auto needs_attention = [this](const pb::MixerEndpoint& endpoint) {
     return standby_sync_->is_behind(endpoint.id(), get_state().sequence()) ||
            standby_sync_->has_refused(endpoint.id());
   };
+  // FormerClockGuard reads the snapshot.
+  const auto may_be_singing = [this](const pb::RoomRecord::FormerClockRun& run) {
+    return get_tick_at(get_room_time()) < run.end_tick();
+  };
   return placement_age_ >= std::max(kPlacementSettleTime, get_move_delay()) &&
-         !is_probing_new_standbys_ && member_lease_end_ == RoomTime() &&
+         !are_seats_deferred_ && !awaits_first_standby() &&
+         std::ranges::none_of(record.former_clock_runs(), may_be_singing) &&
+         window_saver_->has_saved_windows(record) && !is_probing_new_standbys_ &&
+         member_lease_end_ == RoomTime() &&
          std::ranges::none_of(get_state().placement().mixers(), needs_attention);
 }
 
@@ -142,7 +158,9 @@ Future<> RoomController::refresh_snapshot() {
   has_reported_full_health_ = as_primary == protocol::Health() && as_standby == protocol::Health();
   const RoomSnapshot snapshot = co_await room_.take_snapshot(as_primary, as_standby);
   snapshot_ = snapshot;
+  snapshot_time_ = get_room_time();
   if (!is_removed_) set_epoch(snapshot_.epoch);
+  update_counts();
   co_return Unit();
 }
 
