@@ -1,4 +1,4 @@
-import { chromium } from "playwright-core";
+import playwright from "playwright-core";
 
 import { runProgram } from "../system/cluster.js";
 
@@ -6,7 +6,7 @@ const findProgram = async (name) => (await runProgram("which", [name])).stdout.t
 
 /** With `pulseServer`, the browser uses that PulseAudio server in place of a fake device. */
 export async function launchChromium({ browserArguments = [], pulseServer }) {
-  return chromium.launch({
+  return playwright.chromium.launch({
     executablePath: await findProgram("chromium"),
     args: [
       ...["--disable-gpu", "--no-proxy-server", "--autoplay-policy=no-user-gesture-required"],
@@ -14,6 +14,23 @@ export async function launchChromium({ browserArguments = [], pulseServer }) {
       ...browserArguments,
     ],
     ignoreDefaultArgs: pulseServer ? ["--mute-audio"] : [],
+    env: { ...process.env, PULSE_SERVER: pulseServer },
+  });
+}
+
+/**
+ * Playwright drives an unpatched Firefox through WebDriver BiDi. It needs no permission for the
+ * microphone, and an output device for an AudioContext.
+ */
+export async function launchFirefox({ pulseServer }) {
+  return playwright._bidiFirefox.launch({
+    executablePath: await findProgram("firefox-esr"),
+    firefoxUserPrefs: {
+      "media.autoplay.default": 0,
+      "media.navigator.permission.disabled": true,
+      "media.navigator.streams.fake": false,
+      "network.proxy.type": 0,
+    },
     env: { ...process.env, PULSE_SERVER: pulseServer },
   });
 }

@@ -1,0 +1,36 @@
+import assert from "node:assert/strict";
+import { test } from "node:test";
+
+import { waitUntil } from "../system/cluster.js";
+import { launchFirefox } from "./browsers.js";
+import { BrowserFixture } from "./fixture.js";
+import { startPulseLoop } from "./pulse_loop.js";
+
+const [BASS_HZ, BACKING_HZ] = [375, 1500];
+
+test("Firefox sings with a native client, through a sound server's microphone", async (t) => {
+  const pulseServer = await startPulseLoop(t, 48000);
+  const fixture = await BrowserFixture.start(t, {
+    launchBrowser: () => launchFirefox({ pulseServer }),
+  });
+  const alto = await fixture.joinRoom("alto", {}, await fixture.browser.newContext());
+  const bass = await fixture.joinNativeSinger("bass", BASS_HZ);
+  await alto.evaluate((app, toneHz) => app.setBackingTone(toneHz, 120), BACKING_HZ);
+  await alto.evaluate((app) => app.client.play());
+  await Promise.all([
+    alto.waitForTones(BASS_HZ, BACKING_HZ),
+    alto.waitForTransport("webtransport"),
+  ]);
+  await waitUntil(async () => (await alto.getStatus()).spool.savedFrameCount >= 200);
+
+  const { takeId } = (await alto.getStatus()).room;
+  await alto.evaluate((app) => app.client.stop());
+  await Promise.all([bass.exit, alto.evaluate((app) => app.leaveRoom())]);
+  const { stemsByName } = await fixture.waitForTake(takeId);
+  const { spool } = await alto.getStatus();
+  assert.deepEqual(
+    [spool.savedFrameCount, spool.storageError],
+    [stemsByName.alto.frame_count, null],
+  );
+  await fixture.cluster.checkExport(takeId, ["alto", "bass"]);
+});
