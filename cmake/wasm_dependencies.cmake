@@ -3,7 +3,8 @@
 include_directories(SYSTEM ${CUCKOO_WASM_SYSROOT}/include ${CUCKOO_WASM_SYSROOT}/include/opus)
 add_compile_definitions(FMT_HEADER_ONLY SPDLOG_FMT_EXTERNAL XXH_INLINE_ALL)
 # Without -fwasm-exceptions the build succeeds too, but no catch clause ever runs.
-add_compile_options(-sSHARED_MEMORY -fwasm-exceptions)
+# -Oz and -flto save a tenth of the download.
+add_compile_options(-sSHARED_MEMORY -fwasm-exceptions -Oz -flto)
 add_link_options(-sSHARED_MEMORY -fwasm-exceptions)
 set(CMAKE_POSITION_INDEPENDENT_CODE OFF)
 add_compile_options(-Wno-unused-command-line-argument)

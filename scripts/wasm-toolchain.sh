@@ -10,8 +10,9 @@ emscripten_directory=$cache_directory/emscripten-4.0.9
 binaryen_directory=$cache_directory/binaryen-121
 # Every object in a module with shared memory needs these features.
 wasm_features="-matomics -mbulk-memory"
+protobuf_flags="-Oz -flto -DNDEBUG"
 library_key=$({
-  echo "${emscripten_directory##*/} $wasm_features"
+  echo "${emscripten_directory##*/} $wasm_features $protobuf_flags"
   dpkg-query --show libopus-dev nettle-dev libprotobuf-dev
 } | sha256sum | head -c 12)
 wasm_sysroot=$cache_directory/sysroot-$library_key
@@ -40,8 +41,8 @@ build_autoconf_library() (
 
 build_protobuf() {
   emcmake cmake -S protobuf-*/ -B build-protobuf -G Ninja -DCMAKE_BUILD_TYPE=MinSizeRel \
-    -DCMAKE_CXX_FLAGS="$wasm_features" -Dprotobuf_BUILD_TESTS=OFF \
-    -Dprotobuf_BUILD_PROTOC_BINARIES=OFF -Dprotobuf_WITH_ZLIB=OFF
+    -DCMAKE_CXX_FLAGS="$wasm_features" -DCMAKE_CXX_FLAGS_MINSIZEREL="$protobuf_flags" \
+    -Dprotobuf_BUILD_TESTS=OFF -Dprotobuf_BUILD_PROTOC_BINARIES=OFF -Dprotobuf_WITH_ZLIB=OFF
   ninja -C build-protobuf -j "$job_count" libprotobuf
   cp build-protobuf/libprotobuf.a "$wasm_sysroot/lib"
 }

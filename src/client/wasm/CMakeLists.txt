@@ -2,6 +2,10 @@
 cuckoo_add_module(wasm DEPENDS cuckoo_api_client cuckoo_echo)
 
 if(EMSCRIPTEN)
+  # -Oz would not inline the calls for each sample.
+  foreach(module audio client echo song_clock)
+    target_compile_options(cuckoo_${module} PRIVATE -Os)
+  endforeach()
   # Without Emscripten's JavaScript: browser/src/wasm_instance.js provides the imports.
   add_executable(cuckoo)
   target_sources(cuckoo PRIVATE $<TARGET_OBJECTS:cuckoo_wasm>)
