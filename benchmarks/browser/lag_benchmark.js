@@ -1,52 +1,44 @@
 // Usage: scripts/test-browser THIS_FILE
-// Alternates rooms of two browsers and of two native clients. One member sings noise on the beat,
-// and the other records what it hears by its own song position. The primary is killed near the end.
+// Alternates rooms of two browsers and of two native clients, each on a PulseAudio loop of its own.
+// Only the singer has a backing track, so the hearer's stem has it late by the lag from microphone
+// to speaker. The primary is killed near the end.
 import fs from "node:fs";
 import os from "node:os";
 import { test } from "node:test";
 import { setTimeout } from "node:timers/promises";
 
 import { measureOffsetsMs } from "../../tests/browser/beat.js";
+import { launchChromium } from "../../tests/browser/browsers.js";
 import { BrowserFixture } from "../../tests/browser/fixture.js";
 import { synthesizeNoiseTrack } from "../../tests/browser/noise_track.js";
+import { startPulseLoop } from "../../tests/browser/pulse_loop.js";
 import { runProgram, waitUntil } from "../../tests/system/cluster.js";
 
-const LOOP_DELAY_MS = 10;
 const MIXER_IDS = ["mixer-0", "mixer-1", "mixer-2"];
 
-/** Both return a function that gives the heard samples after the stop, and the device's latency. */
-async function joinBrowsers(fixture) {
-  const tabs = [];
-  for (const name of ["singer", "hearer"]) {
-    const tab = await fixture.joinRoom(name, { loopDelayMs: LOOP_DELAY_MS, loopGain: 0.5 });
-    await tab.evaluate((app) => app.client.calibrate());
-    tabs.push(tab);
-  }
-  await tabs[0].evaluate((app) => app.setBackingNoise(60));
-  const deviceMs = (await tabs[1].getStatus()).timing.roundTripMs;
-  return { deviceMs, readHeardSamples: (takeId) => fixture.readStem(takeId, "hearer") };
+async function joinBrowser(t, fixture, name, pulseServer) {
+  const browser = await launchChromium({ pulseServer });
+  t.after(() => browser.close());
+  const profile = await browser.newContext({ permissions: ["microphone"] });
+  const tab = await fixture.joinRoom(name, {}, profile);
+  const { roundTripMs } = await tab.evaluate((app) => app.client.calibrate());
+  t.diagnostic(`the ${name}'s device has a round trip of ${roundTripMs} ms`);
+  if (name === "singer") await tab.evaluate((app) => app.setBackingNoise(60));
 }
 
-async function joinNativeClients({ cluster, roomId }) {
-  fs.writeFileSync(`${cluster.directory}/noise.raw`, synthesizeNoiseTrack(60));
-  const runFfmpeg = (words) => runProgram("ffmpeg", words.split(" "), cluster.processOptions);
-  await runFfmpeg("-f f32le -ar 48000 -i noise.raw singer.wav");
-  await runFfmpeg("-f lavfi -i anullsrc=r=48000:cl=mono:d=60 hearer.wav");
-  const exits = ["singer", "hearer"].map((name) =>
-    cluster.runCommand(
-      "sing",
-      roomId,
-      `--name=${name}`,
-      `--input=${name}.wav`,
-      `--output=${name}-heard.wav`,
-    ),
-  );
-  const readHeardSamples = async () => {
-    await Promise.all(exits);
-    await runFfmpeg("-i hearer-heard.wav -ac 1 -f s16le heard.raw");
-    return new Int16Array(fs.readFileSync(`${cluster.directory}/heard.raw`).buffer);
-  };
-  return { readHeardSamples };
+async function joinNativeClient(t, { cluster, roomId }, name, pulseServer) {
+  const { directory, processOptions } = cluster;
+  fs.writeFileSync(`${directory}/.asoundrc`, "pcm.!default { type pulse }");
+  fs.writeFileSync(`${directory}/noise.raw`, synthesizeNoiseTrack(60));
+  const conversion = `-f f32le -ar 48000 -i noise.raw ${name}.wav`;
+  await runProgram("ffmpeg", conversion.split(" "), processOptions);
+  Object.assign(processOptions.env, { HOME: directory, PULSE_SERVER: pulseServer });
+  const backing = name === "singer" ? ["--backing=singer.wav"] : [];
+  const command = cluster.runCommand("sing", roomId, `--name=${name}`, "--device", ...backing);
+  command.catch(() => {});
+  for (const stream of [command.child.stdout, command.child.stderr]) {
+    stream.on("data", (text) => t.diagnostic(text.trim()));
+  }
 }
 
 /** Returns the percent of a core that the mixers and their relays use. */
@@ -64,11 +56,13 @@ async function measureMixerCpu(cluster, durationMs) {
   return Math.round((readCpuNs() - startNs) / durationMs / 100) / 100;
 }
 
-async function measureRoom(t, joinMembers) {
+async function measureRoom(t, joinMember) {
   const fixture = await BrowserFixture.start(t);
   const { cluster, roomId } = fixture;
   const emptyCpuPercent = await measureMixerCpu(cluster, 3000);
-  const { deviceMs, readHeardSamples } = await joinMembers(fixture);
+  for (const name of ["singer", "hearer"]) {
+    await joinMember(t, fixture, name, await startPulseLoop(t, 48000));
+  }
   await waitUntil(async () => (await fixture.getRoom()).members[1]?.is_connected);
   await setTimeout(3000);
   await cluster.runCommand("room", "play", roomId);
@@ -78,7 +72,7 @@ async function measureRoom(t, joinMembers) {
   await setTimeout(3000);
   await cluster.runCommand("room", "stop", roomId);
 
-  const offsetsMs = measureOffsetsMs(await readHeardSamples(takeId), [0, 500]);
+  const offsetsMs = measureOffsetsMs(await fixture.readStem(takeId, "hearer"), [0, 500]);
   const lagsMs = offsetsMs.slice(100, killIndex).filter((offsetMs) => offsetMs !== null);
   lagsMs.sort((a, b) => a - b);
   const missingFrames = offsetsMs.slice(killIndex, killIndex + 100).map((ms) => ms === null);
@@ -89,7 +83,6 @@ async function measureRoom(t, joinMembers) {
   }
   return {
     medianLagMs: Math.round(lagsMs[lagsMs.length >> 1]),
-    deviceMs,
     heardPercent: Math.round((100 * lagsMs.length) / (killIndex - 100)),
     longestGapMs: 20 * longestGapCount,
     totalGapMs: 20 * missingFrames.filter(Boolean).length,
@@ -100,7 +93,9 @@ async function measureRoom(t, joinMembers) {
 }
 
 for (let index = 0; index < 3; index++) {
-  for (const joinMembers of [joinBrowsers, joinNativeClients]) {
-    test(joinMembers.name, async (t) => console.log(await measureRoom(t, joinMembers)));
+  for (const joinMember of [joinBrowser, joinNativeClient]) {
+    test(joinMember.name, async (t) =>
+      t.diagnostic(JSON.stringify(await measureRoom(t, joinMember))),
+    );
   }
 }
