@@ -30,3 +30,17 @@ That bounds every row of the room's gain matrix, and leaves the microphone's sig
 
 **A wrong guess:** that the lag is always found before a howl is established. With 8 simulated members at a leak of 0 dB, the room saturated in 0.5 s, and some members never found a lag in the periodic signal.
 An input above -10 dBFS that is coherent with the output now counts as a leak without a lag, and that room falls below -55 dBFS (simulated).
+
+## Measured
+
+[docs/browser.md](../docs/browser.md#figures) has the figures and the benchmarks. With its reports of underruns removed, the previous client called 79 frames verified that were off the beat, in the new test.
+
+**A wrong guess:** that pausing the page's process is enough to shift the voice, as it had before. It shifted it in few page loads, and the first benchmark therefore showed almost nothing.
+Pausing the audio process shifted it in 37 of 40, mostly by 60 to 95 ms.
+
+Firefox took up to 3.6 s to return to the beat, on an overloaded machine. Presumably it removes a backlog by resampling, so that windows do not agree; that was not confirmed.
+
+| Tried | Result |
+|---|---|
+| Chromium's echo cancellation, 8 page loads (`echo_cancellation_benchmark.js`, a sawtooth with vibrato as the voice) | The voice arrived -9 to +14 ms later than without it, differently at each load, while the browser reported -11 ms. It fell by 12 to 49 dB under a backing track. No calibration succeeded. Not offered |
+| `latencyHint: 0`, three runs | Round trips of 53 to 85 ms and lags of 98, 120 and 175 ms, against 101 to 122 ms. Not used |

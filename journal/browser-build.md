@@ -15,6 +15,14 @@ opus, nettle and protobuf come from the sources of the installed Debian packages
 | The core with an empty compiler cache, and Emscripten's system libraries | 222 s |
 | A fresh clone with warm caches | 20 s, on 4 cores and not niced |
 
+| `cuckoo.wasm` with gzip | kB |
+|---|---|
+| `-Os` | 636 |
+| `wasm-opt -Oz`, also with `--converge` | 636 to 637 |
+| The core with `-Oz` | 605 |
+| And `-flto` | 596 |
+| And protobuf with both, but the audio thread's modules with `-Os` (chosen) | 568 |
+
 Emscripten's generated JavaScript assumes that the page's thread owns the module, and bundlers must cope with its workers. The module needs only a few system calls,
 so it is linked bare, and `wasm_instance.js` provides them. The worklet instantiates the same module on the same memory, with its own stack.
 
@@ -45,6 +53,6 @@ The backing track was looped to the microphone through a PulseAudio null sink, o
 | Also zeros in the input and frames that the track dropped, 48 kHz, with a noise floor | 20 | 16 | 1, by 10.7 ms at the last click | 3, off by 11 to 49 ms |
 
 The browser's own figure differed from the calibration by up to 88 ms under this load. The first row's miss was presumably on the input side, where Chromium inserts zeros; that was not confirmed.
-The second row's miss was in the take's last second, probably because Chromium updates its count of underruns only once a second. Realigning after an underrun is not built: the client only says that it no longer knows.
+The second row's miss was in the take's last second, probably because Chromium updates its count of underruns only once a second. [Measuring all the time](browser-beat.md) replaced this.
 
 playwright-core 1.55.1 makes `audioWorklet.addModule` hang for ever, which looked like a deadlock of the client. 1.56 does not.
