@@ -14,7 +14,6 @@ constexpr size_t kQueuedFramesPerSeat = 16;
 constexpr size_t kPayloadBytesPerSeat = 2 * kNominalPayloadBytes * 32;
 /// Buffers have space for this many further seats, because a few clients can be bursty.
 constexpr size_t kExtraBufferSeats = 64;
-constexpr size_t kNoticeCapacity = 1024;
 constexpr size_t kTaskCapacity = 4096;
 constexpr size_t kMaxTasksPerPoll = 128;
 constexpr size_t kMaxPrefetchedSessions = 64;
@@ -28,6 +27,12 @@ constexpr Duration kOwnStallThreshold = 20ms;
 constexpr size_t kHeartbeatsPerBeacon = 16;
 /// The control thread posts a task at least once a second.
 constexpr Duration kControlThreadTimeout = 3s;
+
+/// Holds a handshake for each seat, and a change of epoch for each duet.
+size_t compute_notice_capacity(size_t seat_limit) {
+  constexpr size_t kMinNoticeCapacity = 1024;
+  return std::max(kMinNoticeCapacity, seat_limit * 3 / 2);
+}
 
 /// Makes the channels that are opened first resident, so that a takeover causes no page faults.
 void prefault_channels(engine::MixEngine& engine, size_t channel_count) {
@@ -52,7 +57,7 @@ MixThread::MixThread(uint32_t own_id, std::span<const protocol::Key> secrets, ui
                PeerTable(own_id, secrets, random_seed, socket),
                PayloadRing(kPayloadBytesPerSeat * (seat_limit + kExtraBufferSeats)),
                SpscQueue<FrameToSave>(kQueuedFramesPerSeat * (seat_limit + kExtraBufferSeats)),
-               SpscQueue<Notice>(std::min(kNoticeCapacity, session_capacity)),
+               SpscQueue<Notice>(std::min(compute_notice_capacity(seat_limit), session_capacity)),
                {},
                OverloadDetector(seat_limit)},
       tasks_(kTaskCapacity),

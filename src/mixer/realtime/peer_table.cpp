@@ -11,6 +11,8 @@ constexpr Duration kNewPeerGrace = 250ms;
 constexpr uint8_t kMaxUnansweredCount = 1s / kHeartbeatInterval;
 /// The sender's id and counter, which follow the type byte and make the nonce.
 constexpr size_t kHeartbeatNonceBytes = 12;
+/// A datagram's counter is its heartbeat's number times this, plus its index in that heartbeat.
+constexpr uint64_t kMaxHeartbeatParts = 64;
 
 void transfer_batch(auto& wire, auto& batch) {
   wire.transfer_count(batch.count, batch.beacons.size());
@@ -28,7 +30,7 @@ PeerTable::PeerTable(uint32_t own_id, std::span<const protocol::Key> secrets,
                      uint64_t first_counter, DatagramSender& socket)
     : own_id_(own_id),
       socket_(socket),
-      counter_(first_counter / 2),
+      heartbeat_number_(first_counter / 2 / kMaxHeartbeatParts),
       relay_codec_(own_id, secrets, first_counter) {
   for (const protocol::Key& secret : secrets) {
     ciphers_.emplace_back(protocol::compute_hmac(secret, "cuckoo heartbeat 1"));
@@ -80,31 +82,38 @@ void PeerTable::discount_stall(Time now, Duration stall) {
     peer.last_heard = std::max(peer.last_heard, std::min(now, peer.last_heard + stall));
 }
 
-bool PeerTable::queue_beacon(uint32_t peer_id, const RoomBeacon& beacon) {
+void PeerTable::queue_beacon(uint32_t peer_id, const RoomBeacon& beacon) {
   const auto peer = std::ranges::find(peers_, peer_id, &Peer::id);
-  if (peer == peers_.end()) return true;
+  if (peer == peers_.end()) return;
   BeaconBatch& batch = peer->outgoing;
-  if (batch.count == batch.beacons.size()) return false;
+  if (batch.count == batch.beacons.size()) send_heartbeat_part(*peer);
   batch.beacons[batch.count++] = beacon;
-  return true;
 }
 
 void PeerTable::send_heartbeats(bool is_overloaded) {
-  protocol::DatagramBuffer buffer;
+  is_overloaded_ = is_overloaded;
   for (Peer& peer : peers_) {
-    protocol::WireWriter writer(buffer);
-    writer.transfer(protocol::PacketType::kHeartbeat, own_id_, ++counter_, peer.id,
-                    peer.unanswered_count);
-    writer.transfer_flags(is_overloaded);
+    send_heartbeat_part(peer);
+    peer.sent_counter = 0;
     if (peer.unanswered_count < kMaxUnansweredCount) ++peer.unanswered_count;
-    transfer_batch(writer, peer.outgoing);
-    peer.outgoing.count = 0;
-    const size_t size = ciphers_.front()
-                            .encrypt(std::span(buffer).subspan(1), kHeartbeatNonceBytes,
-                                     writer.get_written().size() - 1)
-                            .size();
-    socket_.send_datagram(peer.address, std::span(buffer).first(1 + size));
   }
+}
+
+void PeerTable::send_heartbeat_part(Peer& peer) {
+  if (peer.sent_counter == 0 || ++peer.sent_counter % kMaxHeartbeatParts == 0)
+    peer.sent_counter = ++heartbeat_number_ * kMaxHeartbeatParts;
+  protocol::DatagramBuffer buffer;
+  protocol::WireWriter writer(buffer);
+  writer.transfer(protocol::PacketType::kHeartbeat, own_id_, peer.sent_counter, peer.id,
+                  peer.unanswered_count);
+  writer.transfer_flags(is_overloaded_);
+  transfer_batch(writer, peer.outgoing);
+  peer.outgoing.count = 0;
+  const size_t size = ciphers_.front()
+                          .encrypt(std::span(buffer).subspan(1), kHeartbeatNonceBytes,
+                                   writer.get_written().size() - 1)
+                          .size();
+  socket_.send_datagram(peer.address, std::span(buffer).first(1 + size));
 }
 
 bool PeerTable::receive_heartbeat(Time arrival_time, ByteSpan datagram, BeaconBatch& batch) {
@@ -127,9 +136,17 @@ bool PeerTable::receive_heartbeat(Time arrival_time, ByteSpan datagram, BeaconBa
   if (!reader.is_valid() || receiver_id != own_id_) return false;
 
   const auto peer = std::ranges::find(peers_, sender_id, &Peer::id);
-  if (peer == peers_.end() || counter <= peer->highest_counter) {
+  const uint64_t number = counter / kMaxHeartbeatParts;
+  if (peer == peers_.end() || number < peer->highest_counter / kMaxHeartbeatParts) {
     batch.count = 0;
-  } else {
+    return true;
+  }
+  // The datagrams of one heartbeat count once each, in any order.
+  if (number > peer->highest_counter / kMaxHeartbeatParts) peer->received_part_mask = 0;
+  const uint64_t part_bit = uint64_t{1} << counter % kMaxHeartbeatParts;
+  if ((peer->received_part_mask & part_bit) != 0) batch.count = 0;
+  peer->received_part_mask |= part_bit;
+  if (counter > peer->highest_counter) {
     peer->highest_counter = counter;
     peer->last_heard = arrival_time;
     peer->unanswered_count = 0;

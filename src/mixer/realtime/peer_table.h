@@ -53,8 +53,8 @@ class PeerTable {
   [[nodiscard]] bool is_overloaded(uint32_t peer_id) const;
   void discount_stall(Time now, Duration stall);
 
-  /// Returns false if the peer's next heartbeat is full.
-  bool queue_beacon(uint32_t peer_id, const RoomBeacon& beacon);
+  /// A heartbeat has as many datagrams as its beacons need. This sends one that is full.
+  void queue_beacon(uint32_t peer_id, const RoomBeacon& beacon);
   void send_heartbeats(bool is_overloaded);
   /// Returns false unless `datagram` is an authentic heartbeat for this thread.
   bool receive_heartbeat(Time arrival_time, ByteSpan datagram, BeaconBatch& batch);
@@ -71,6 +71,10 @@ class PeerTable {
     uint32_t id = 0;
     uint32_t room_count = 0;
     uint64_t highest_counter = 0;
+    /// The datagrams received of the heartbeat that `highest_counter` belongs to.
+    uint64_t received_part_mask = 0;
+    /// Of the last datagram sent of the current heartbeat, or 0.
+    uint64_t sent_counter = 0;
     uint64_t highest_relay_counter = 0;
     Time last_heard;
     /// Heartbeats sent since the last one was received: by this thread, and by the peer.
@@ -81,11 +85,15 @@ class PeerTable {
     BeaconBatch outgoing;
   };
 
+  void send_heartbeat_part(Peer& peer);
+
   const uint32_t own_id_;
   DatagramSender& socket_;
   /// The first encrypts; all decrypt.
   std::vector<protocol::PacketCipher> ciphers_;
-  uint64_t counter_;
+  /// Numbers the heartbeats to all peers.
+  uint64_t heartbeat_number_;
+  bool is_overloaded_ = false;
   RelayCodec relay_codec_;
   std::vector<Peer> peers_;
 };

@@ -206,14 +206,11 @@ bool RoomOwnership::evaluate_standby(Time now, bool is_tick_due, const RoomView&
 void RoomOwnership::queue_beacons(Time now, const RoomView& view, Duration deadline,
                                   bool is_periodic) {
   if (!is_primary() || (!is_periodic && !is_beacon_urgent_)) return;
-  bool is_queued = true;
   for (const RoomView::Mixer& mixer : view.mixers) {
-    is_queued &= context_.peers.queue_beacon(
-        mixer.id,
-        {room_id_, epoch_, to_room_time(now), deadline, empty_room_health_, primary_health_});
+    context_.peers.queue_beacon(mixer.id, {room_id_, epoch_, to_room_time(now), deadline,
+                                           empty_room_health_, primary_health_});
   }
-  is_beacon_urgent_ &= !is_queued;
-  context_.has_urgent_beacons |= is_beacon_urgent_;
+  is_beacon_urgent_ = false;
 }
 
 }  // namespace cuckoo::mixer
