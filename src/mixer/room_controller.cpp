@@ -349,14 +349,17 @@ void RoomController::set_epoch(protocol::Epoch epoch) {
 void RoomController::take_over() { set_epoch(protocol::make_next_epoch(epoch_, get_own_id())); }
 
 void RoomController::update_reservation(const pb::Placement& placement) {
+  update_reservation(placement.mixers_size() > 1 ? placement.mixers(1).id() : 0);
+}
+
+void RoomController::update_reservation(uint32_t first_standby_id) {
   CapacityPlanner::Reservation reservation;
   // Deferred seats count against the target of a handover, and once a member of the room's former
   // mixers has connected without a join.
   const bool uses_seats = !are_seats_deferred_ || is_draining() || has_connected_member();
   if (is_primary() && !get_state().is_closed() && uses_seats) {
     reservation = {room_.get_thread().get_index(), protocol::get_seat_price(get_state().settings()),
-                   placement.mixers_size() > 1 ? placement.mixers(1).id() : 0, is_moving_,
-                   drain_target_id_};
+                   first_standby_id, is_moving_, drain_target_id_};
   }
   context_.planner.replace_reservation(reservation_, reservation);
   update_counts();
@@ -391,7 +394,7 @@ void RoomController::on_record_changed(const pb::Placement& previous_placement) 
   update_reservation(placement);
   // The writer of a record passes it on, even if a successor is mixing already.
   if (protocol::get_primary_id(placement.epoch()) != get_own_id()) return;
-  if (placement.SerializeAsString() != previous_placement.SerializeAsString()) placement_age_ = {};
+  if (!is_same_placement(placement, previous_placement)) placement_age_ = {};
   for (const pb::TakeDescription& take : log_->get_record().open_takes())
     context_.take_writer.save_description(take);
   sync_standbys(previous_placement);

@@ -116,6 +116,8 @@ class RoomController final : public RoomLog::Owner,
   void set_epoch(protocol::Epoch epoch);
   void take_over();
   void update_reservation(const pb::Placement& placement);
+  /// `first_standby_id` is 0 if there is none.
+  void update_reservation(uint32_t first_standby_id);
   void update_counts();
   [[nodiscard]] int count_unreserved_seats() const;
   bool try_reserve_deferred_seats();
@@ -154,7 +156,8 @@ class RoomController final : public RoomLog::Owner,
   [[nodiscard]] bool has_member_in_outage() const;
   [[nodiscard]] bool may_members_follow_lost_standby() const;
   [[nodiscard]] bool is_suspect(const pb::MixerEndpoint& standby) const;
-  pb::Placement plan_placement();
+  /// Returns nothing if the room keeps its placement.
+  std::optional<pb::Placement> plan_placement();
   Detached update_placement();
   void propose_due_events();
   void propose_placement(const pb::RoomEvent& event);

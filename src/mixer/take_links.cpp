@@ -85,9 +85,9 @@ void TakeLinks::merge_shares(const Shares& shares) {
   }
 }
 
-TakeLinks::Shares TakeLinks::export_shares() {
-  if (!std::exchange(has_unexported_change_, false)) return {};
-  return {shares_.begin(), shares_.end()};
+const std::vector<pb::LinkShare>& TakeLinks::export_shares() {
+  has_unexported_change_ = false;
+  return shares_;
 }
 
 pb::TakeDescription TakeLinks::describe_take(pb::TakeDescription take) const {

@@ -17,9 +17,10 @@ class TakeLinks {
                        bool is_primary);
   /// Keeps the newer version of each share.
   void merge_shares(const Shares& shares);
+  /// True if this mixer has counted anything since the last export_shares().
   [[nodiscard]] bool has_unexported_change() const { return has_unexported_change_; }
-  /// Returns every share if this mixer has counted anything since the last call, or else nothing.
-  Shares export_shares();
+  /// Returns every share, until the next change.
+  const std::vector<pb::LinkShare>& export_shares();
   /// Returns `take` with its participants' link reports.
   [[nodiscard]] pb::TakeDescription describe_take(pb::TakeDescription take) const;
 

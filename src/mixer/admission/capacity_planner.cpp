@@ -9,13 +9,17 @@
 namespace cuckoo::mixer {
 namespace {
 
-bool has_node(const std::vector<pb::MixerEndpoint>& endpoints, const pb::MixerEndpoint& endpoint) {
+bool has_node(const Endpoints& endpoints, const pb::MixerEndpoint& endpoint) {
   return std::ranges::count(endpoints, endpoint.node_id(), &pb::MixerEndpoint::node_id) > 0;
 }
 
-bool has_thread(const std::vector<pb::MixerEndpoint>& endpoints,
-                const pb::MixerEndpoint& endpoint) {
+bool has_thread(const Endpoints& endpoints, const pb::MixerEndpoint& endpoint) {
   return std::ranges::count(endpoints, endpoint.id(), &pb::MixerEndpoint::id) > 0;
+}
+
+/// `load_share` is this mixer's.
+int get_standby_quota(const pb::PeerStatus::Thread& thread, double load_share) {
+  return static_cast<int>(std::lround(thread.seat_capacity() * load_share));
 }
 
 }  // namespace
@@ -28,10 +32,6 @@ CapacityPlanner::CapacityPlanner(const PeerSet& peers, Random& random, size_t th
       thread_seats_(thread_count),
       moving_seats_(thread_count),
       is_rebalancing_(thread_count) {}
-
-int CapacityPlanner::get_standby_quota(const pb::PeerStatus::Thread& thread) const {
-  return static_cast<int>(std::lround(thread.seat_capacity() * peers_.compute_load_share()));
-}
 
 int CapacityPlanner::get_thread_capacity() const {
   return static_cast<int>(std::lround(thread_seat_limit_ / (1 + peers_.compute_reserve_share())));
@@ -51,17 +51,21 @@ int CapacityPlanner::get_seat_capacity() const {
     // A capacity of 0 means that no standby answers.
     own_capacity = std::max(own_capacity, 1);
   }
+  const double load_share = peers_.compute_load_share();
   int granted_quota = 0;
   for (const auto& [node_id, peer] : peers_.get_peers()) {
     if (!peer.status || peer.status->is_draining()) continue;
-    for (const auto& thread : peer.status->threads()) granted_quota += get_standby_quota(thread);
+    for (const auto& thread : peer.status->threads())
+      granted_quota += get_standby_quota(thread, load_share);
   }
   return peers_.is_only_mixer() ? own_capacity : std::min(own_capacity, granted_quota);
 }
 
 std::vector<CapacityPlanner::Candidate> CapacityPlanner::list_candidates(
     size_t thread_index) const {
+  const double load_share = peers_.compute_load_share();
   std::vector<Candidate> candidates;
+  candidates.reserve(peers_.get_peers().size());
   for (const auto& [node_id, peer] : peers_.get_peers()) {
     if (!peer.status || peer.status->is_draining() || peer.status->threads().empty()) continue;
     // Threads pair up by index, so that heartbeats per thread do not grow with the thread count.
@@ -70,9 +74,9 @@ std::vector<CapacityPlanner::Candidate> CapacityPlanner::list_candidates(
     for (size_t index = thread_index % stride; index < peer_thread_count; index += stride) {
       const auto& thread = peer.status->threads(static_cast<int>(index));
       const auto used = first_standby_seats_.find(thread.endpoint().id());
-      candidates.push_back(
-          {&thread, peer.rack,
-           get_standby_quota(thread) - (used == first_standby_seats_.end() ? 0 : used->second)});
+      candidates.push_back({&thread, peer.rack,
+                            get_standby_quota(thread, load_share) -
+                                (used == first_standby_seats_.end() ? 0 : used->second)});
       if (thread.has_free_standby_seats()) {
         candidates.back().free_standby_seats =
             thread.free_standby_seats() -
@@ -131,17 +135,17 @@ std::optional<size_t> CapacityPlanner::choose_recovery_thread(int seat_count) co
   return has_reserve(index, seat_count) ? std::optional(index) : std::nullopt;
 }
 
-std::vector<pb::MixerEndpoint> CapacityPlanner::choose_standbys(const StandbyRequest& request) {
+Endpoints CapacityPlanner::choose_standbys(const StandbyRequest& request) {
   const std::vector<Candidate> candidates = list_trusted_candidates(request);
   if (candidates.empty() || request.keeps_first_standby)
     return complete_standbys(request, candidates, nullptr);
   const Candidate& least_loaded =
       *std::ranges::max_element(candidates, {}, &Candidate::unused_quota);
   if (request.healthy.empty()) return complete_standbys(request, candidates, &least_loaded);
-  for (const pb::MixerEndpoint& standby : request.healthy) {
-    const int required_quota = &standby == &request.healthy.front() ? 1 : request.seat_count;
+  for (const pb::MixerEndpoint* standby : request.healthy) {
+    const int required_quota = standby == request.healthy.front() ? 1 : request.seat_count;
     for (const Candidate& candidate : candidates) {
-      if (candidate.thread->endpoint().id() == standby.id() &&
+      if (candidate.thread->endpoint().id() == standby->id() &&
           candidate.unused_quota >= required_quota) {
         return complete_standbys(request, candidates, &candidate);
       }
@@ -155,7 +159,7 @@ std::vector<pb::MixerEndpoint> CapacityPlanner::choose_standbys(const StandbyReq
   });
   if (new_standbys.empty()) return complete_standbys(request, candidates, nullptr);
   return {request.healthy.front(),
-          new_standbys[random_.draw_index(new_standbys.size())].thread->endpoint()};
+          &new_standbys[random_.draw_index(new_standbys.size())].thread->endpoint()};
 }
 
 int CapacityPlanner::count_outgoing_seats(const pb::PeerStatus::Thread& thread) const {
@@ -170,8 +174,7 @@ bool CapacityPlanner::has_peer_reserve(size_t thread_index, int seat_count) cons
   });
 }
 
-std::optional<std::vector<pb::MixerEndpoint>> CapacityPlanner::choose_drain_standbys(
-    const StandbyRequest& request) {
+std::optional<Endpoints> CapacityPlanner::choose_drain_standbys(const StandbyRequest& request) {
   const std::vector<Candidate> candidates = list_trusted_candidates(request);
   if (candidates.empty()) return complete_standbys(request, candidates, nullptr);
   // Each draining peer may be sending as many seats to the same thread.
@@ -186,34 +189,34 @@ std::optional<std::vector<pb::MixerEndpoint>> CapacityPlanner::choose_drain_stan
   if (targets.empty()) return std::nullopt;
   const auto get_preference = [&](const Candidate& target) {
     return std::pair(request.keeps_first_standby &&
-                         target.thread->endpoint().id() == request.healthy.front().id(),
+                         target.thread->endpoint().id() == request.healthy.front()->id(),
                      target.thread->free_seats() - count_outgoing_seats(*target.thread));
   };
   return complete_standbys(request, candidates,
                            &*std::ranges::max_element(targets, {}, get_preference));
 }
 
-std::vector<pb::MixerEndpoint> CapacityPlanner::complete_standbys(const StandbyRequest& request,
-                                                                  std::vector<Candidate> candidates,
-                                                                  const Candidate* first) {
+Endpoints CapacityPlanner::complete_standbys(const StandbyRequest& request,
+                                             std::vector<Candidate> candidates,
+                                             const Candidate* first) {
   constexpr size_t kStandbyCount = 2;
-  std::vector<pb::MixerEndpoint> standbys;
-  const auto add_standby = [&](const pb::MixerEndpoint& endpoint) {
-    if (standbys.size() < kStandbyCount && !has_node(standbys, endpoint))
+  Endpoints standbys;
+  const auto add_standby = [&](const pb::MixerEndpoint* endpoint) {
+    if (standbys.size() < kStandbyCount && !has_node(standbys, *endpoint))
       standbys.push_back(endpoint);
   };
-  if (first != nullptr) add_standby(first->thread->endpoint());
+  if (first != nullptr) add_standby(&first->thread->endpoint());
   std::ranges::for_each(request.healthy, add_standby);
   // If all standbys look lost, this mixer may be the one that is cut off. Clients keep one they
   // know.
   if (request.healthy.empty()) std::ranges::for_each(request.suspect, add_standby);
   if (standbys.size() == 1) {
-    const auto first_peer = peers_.get_peers().find(standbys.front().node_id());
+    const auto first_peer = peers_.get_peers().find(standbys.front()->node_id());
     std::shuffle(candidates.begin(), candidates.end(), random_);
     std::ranges::partition(candidates, [&](const Candidate& candidate) {
       return first_peer == peers_.get_peers().end() || candidate.rack != first_peer->second.rack;
     });
-    for (const Candidate& candidate : candidates) add_standby(candidate.thread->endpoint());
+    for (const Candidate& candidate : candidates) add_standby(&candidate.thread->endpoint());
   }
   std::ranges::for_each(request.suspect, add_standby);
   return standbys;
@@ -237,7 +240,7 @@ void CapacityPlanner::replace_full_standby(StandbyRequest& request) const {
   if (request.healthy.size() > 1)
     request.healthy.erase(
         std::ranges::find(request.healthy, full->endpoint().id(), &pb::MixerEndpoint::id));
-  request.healthy.push_back(replacement->endpoint());
+  request.healthy.push_back(&replacement->endpoint());
 }
 
 void CapacityPlanner::record_new_standby(const pb::MixerEndpoint& standby, int seat_count) {

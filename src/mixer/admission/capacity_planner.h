@@ -5,6 +5,9 @@
 
 namespace cuckoo::mixer {
 
+/// These point into a room's record or a peer's status, so they must not outlive a suspension.
+using Endpoints = std::vector<const pb::MixerEndpoint*>;
+
 /// Accounts for the seats that this mixer serves, and chooses threads and standbys for them.
 ///
 /// Each peer may name a thread as first standby for that peer's load share of the thread's
@@ -26,9 +29,9 @@ class CapacityPlanner {
     size_t thread_index = 0;
     int seat_count = 0;
     /// Present standbys that work, by rank.
-    std::vector<pb::MixerEndpoint> healthy;
+    Endpoints healthy;
     /// Mixers to use only if no other is available.
-    std::vector<pb::MixerEndpoint> suspect;
+    Endpoints suspect;
     /// The first of `healthy` stays first, whatever its quota.
     bool keeps_first_standby = false;
   };
@@ -42,11 +45,10 @@ class CapacityPlanner {
   [[nodiscard]] size_t find_least_loaded_thread() const;
 
   /// Returns up to two standbys. The room's own reservation must not be counted at the time.
-  std::vector<pb::MixerEndpoint> choose_standbys(const StandbyRequest& request);
+  Endpoints choose_standbys(const StandbyRequest& request);
   /// The same, with a first standby that has free seats to take the room over permanently.
   /// Returns nothing if every peer that answers is at its seat limit.
-  std::optional<std::vector<pb::MixerEndpoint>> choose_drain_standbys(
-      const StandbyRequest& request);
+  std::optional<Endpoints> choose_drain_standbys(const StandbyRequest& request);
   /// Replaces one of `request.healthy` that is at its seat limit by a peer that could take the
   /// room.
   void replace_full_standby(StandbyRequest& request) const;
@@ -94,12 +96,10 @@ class CapacityPlanner {
   [[nodiscard]] int sum_peer_free_seats() const;
   /// Seats that go or have gone from this mixer to `thread`, and are not in its status yet.
   [[nodiscard]] int count_outgoing_seats(const pb::PeerStatus::Thread& thread) const;
-  [[nodiscard]] int get_standby_quota(const pb::PeerStatus::Thread& thread) const;
   [[nodiscard]] std::vector<Candidate> list_candidates(size_t thread_index) const;
   [[nodiscard]] std::vector<Candidate> list_trusted_candidates(const StandbyRequest& request) const;
-  std::vector<pb::MixerEndpoint> complete_standbys(const StandbyRequest& request,
-                                                   std::vector<Candidate> candidates,
-                                                   const Candidate* first);
+  Endpoints complete_standbys(const StandbyRequest& request, std::vector<Candidate> candidates,
+                              const Candidate* first);
 
   const PeerSet& peers_;
   Random& random_;

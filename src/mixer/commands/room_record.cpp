@@ -197,6 +197,13 @@ bool has_endpoint(const pb::Placement& placement, uint32_t endpoint_id) {
   return std::ranges::count(placement.mixers(), endpoint_id, &pb::MixerEndpoint::id) > 0;
 }
 
+bool is_same_placement(const pb::Placement& first, const pb::Placement& second) {
+  return first.epoch() == second.epoch() &&
+         first.has_unseen_members() == second.has_unseen_members() &&
+         std::ranges::equal(first.mixers(), second.mixers(), {}, &pb::MixerEndpoint::id,
+                            &pb::MixerEndpoint::id);
+}
+
 const pb::RoomEvent* find_recent_event(const pb::RoomRecord& record, uint32_t sequence) {
   const auto event = std::ranges::find(record.recent_events(), sequence, &pb::RoomEvent::sequence);
   return event == record.recent_events().end() ? nullptr : &*event;

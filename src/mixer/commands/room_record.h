@@ -27,6 +27,7 @@ bool interrupts_capture(const pb::RoomRecord& record, const pb::Command& command
 bool may_user_be_capturing(const pb::RoomRecord& record, const std::string& user_id);
 
 bool has_endpoint(const pb::Placement& placement, uint32_t endpoint_id);
+bool is_same_placement(const pb::Placement& first, const pb::Placement& second);
 const pb::RoomEvent* find_recent_event(const pb::RoomRecord& record, uint32_t sequence);
 const pb::TakeDescription* find_open_take(const pb::RoomRecord& record, uint32_t take_number);
 

@@ -5,6 +5,7 @@
 #include <set>
 
 #include "cluster/keys.h"
+#include "cluster/node_directory.pb.h"
 
 namespace cuckoo::mixer {
 namespace {
@@ -167,10 +168,10 @@ double PeerSet::compute_reserve_share() const {
 Future<bool> PeerSet::check_reachable(std::string node_id) const {
   const pb::NodeRecord* node = directory_.find_node(node_id);
   if (node == nullptr) co_return false;
-  const pb::PeerStatusRequest request;
-  const auto status = co_await environment_.transport.call<pb::PeerStatus>(
+  const pb::PingRequest request;
+  const auto reply = co_await environment_.transport.call<pb::PingRequest>(
       node->rpc_address(), request, kPeerPollInterval);
-  co_return static_cast<bool>(status);
+  co_return static_cast<bool>(reply);
 }
 
 bool PeerSet::is_isolated() const {

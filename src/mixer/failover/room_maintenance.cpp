@@ -395,9 +395,9 @@ void RoomController::propose_due_events() {
 
 void RoomController::propose_placement(const pb::RoomEvent& event) {
   is_placement_pending_ = true;
-  auto proposal = [event, expected = get_state().placement().SerializeAsString()](
+  auto proposal = [event, expected = get_state().placement()](
                       const pb::RoomRecord& record) -> Result<pb::RoomEvent> {
-    if (record.state().placement().SerializeAsString() == expected) return event;
+    if (is_same_placement(record.state().placement(), expected)) return event;
     return Error{ErrorCode::kConflict, "the placement has changed since the event was decided"};
   };
   log_->propose_event(std::move(proposal))
@@ -417,7 +417,7 @@ bool RoomController::is_suspect(const pb::MixerEndpoint& standby) const {
   return is_lost(standby) || standby_sync_->has_refused(standby.id());
 }
 
-pb::Placement RoomController::plan_placement() {
+std::optional<pb::Placement> RoomController::plan_placement() {
   const pb::RoomState& state = get_state();
   CapacityPlanner::StandbyRequest request{room_.get_thread().get_index(),
                                           protocol::get_seat_price(state.settings())};
@@ -425,11 +425,12 @@ pb::Placement RoomController::plan_placement() {
     if (endpoint.node_id() == context_.directory.get_self().id() ||
         context_.peers.has_left(endpoint) || standby_sync_->has_refused(endpoint.id()))
       continue;
-    (is_suspect(endpoint) ? request.suspect : request.healthy).push_back(endpoint);
+    (is_suspect(endpoint) ? request.suspect : request.healthy).push_back(&endpoint);
   }
   // After a failover, a standby can be in this rack. It stays until the room has another one.
-  const auto in_own_rack = std::ranges::find_if(
-      request.healthy, std::bind_front(&PeerSet::is_excluded_by_rack, &context_.peers));
+  const auto in_own_rack = std::ranges::find_if(request.healthy, [this](const auto* standby) {
+    return context_.peers.is_excluded_by_rack(*standby);
+  });
   if (in_own_rack != request.healthy.end() && request.healthy.size() > 1 &&
       !has_member_in_outage()) {
     request.suspect.push_back(*in_own_rack);
@@ -442,23 +443,30 @@ pb::Placement RoomController::plan_placement() {
     context_.planner.replace_full_standby(request);
     request.keeps_first_standby = true;
   }
-  pb::Placement placement;
-  placement.set_epoch(epoch_);
-  *placement.add_mixers() = room_.get_thread().get_endpoint();
   drain_target_id_ = 0;
-  update_reservation(placement);
+  update_reservation(0);
   CapacityPlanner& planner = context_.planner;
   auto standbys = is_draining() ? planner.choose_drain_standbys(request) : std::nullopt;
   lacks_drain_target_ = is_draining() && !standbys;
-  if (standbys && !standbys->empty()) drain_target_id_ = standbys->front().id();
+  if (standbys && !standbys->empty()) drain_target_id_ = standbys->front()->id();
   if (!standbys) standbys = planner.choose_standbys(request);
-  for (const auto& standby : *standbys) {
-    *placement.add_mixers() = standby;
-    if (!has_endpoint(state.placement(), standby.id()))
-      planner.record_new_standby(standby, request.seat_count);
-    if (is_lost(standby) && has_connected_member()) placement.set_has_unseen_members(true);
+  bool has_unseen_members = false;
+  for (const pb::MixerEndpoint* standby : *standbys) {
+    if (!has_endpoint(state.placement(), standby->id()))
+      planner.record_new_standby(*standby, request.seat_count);
+    has_unseen_members |= is_lost(*standby) && has_connected_member();
   }
-  update_reservation(placement);
+  update_reservation(standbys->empty() ? 0 : standbys->front()->id());
+  Endpoints& mixers = *standbys;
+  mixers.insert(mixers.begin(), &room_.get_thread().get_endpoint());
+  if (has_unseen_members == state.placement().has_unseen_members() &&
+      std::ranges::equal(mixers, state.placement().mixers(), {}, &pb::MixerEndpoint::id,
+                         &pb::MixerEndpoint::id))
+    return std::nullopt;
+  pb::Placement placement;
+  placement.set_epoch(epoch_);
+  placement.set_has_unseen_members(has_unseen_members);
+  for (const pb::MixerEndpoint* endpoint : mixers) *placement.add_mixers() = *endpoint;
   return placement;
 }
 
@@ -471,19 +479,18 @@ Detached RoomController::update_placement() {
   if (is_draining() && mixers.size() > 1 && mixers[1].id() == drain_target_id_ &&
       drain_time_ < kDrainHandoverTimeout)
     co_return;
-  pb::RoomEvent event = make_mixer_event(pb::COMMAND_PLACE);
-  const pb::Placement& placement = *event.mutable_placement() = plan_placement();
+  std::optional<pb::Placement> plan = plan_placement();
   if (drain_target_id_ != 0) {
     is_drain_target_new_ = !has_endpoint(get_state().placement(), drain_target_id_);
     drain_time_ = session_wait_time_ = {};
   }
-  if (placement.SerializeAsString() == get_state().placement().SerializeAsString()) {
-    co_return;
-  }
+  if (!plan) co_return;
+  pb::RoomEvent event = make_mixer_event(pb::COMMAND_PLACE);
+  const pb::Placement& placement = *event.mutable_placement() = std::move(*plan);
 
   // The peers' status can be older than a partition, so a new standby must answer now.
   const auto self = shared_from_this();
-  const pb::RoomState initial_state = get_state();
+  const pb::Placement initial_placement = get_state().placement();
   is_probing_new_standbys_ = true;
   bool are_new_standbys_reachable = true;
   // So must the remaining one, if members are to lose a standby that works.
@@ -494,14 +501,13 @@ Detached RoomController::update_placement() {
       });
   for (const pb::MixerEndpoint& endpoint : placement.mixers()) {
     if (endpoint.id() == get_own_id() ||
-        (has_endpoint(initial_state.placement(), endpoint.id()) && !drops_healthy_standby))
+        (has_endpoint(initial_placement, endpoint.id()) && !drops_healthy_standby))
       continue;
     are_new_standbys_reachable &= co_await context_.peers.check_reachable(endpoint.node_id());
   }
   is_probing_new_standbys_ = false;
   if (are_new_standbys_reachable && !is_removed_ && epoch_ == placement.epoch() &&
-      get_state().placement().SerializeAsString() ==
-          initial_state.placement().SerializeAsString()) {
+      is_same_placement(get_state().placement(), initial_placement)) {
     propose_placement(event);
   }
 }
