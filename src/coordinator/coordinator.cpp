@@ -20,6 +20,14 @@ namespace {
 /// Otherwise thousands of ready clients starve the few sockets that lead to etcd and the mixers.
 constexpr size_t kMaxRequestsPerLoopIteration = 32;
 
+WorkClass get_work_class(const http::Request& request) {
+  if (request.method != "POST") return WorkClass::kSinging;
+  if (request.target == "/v1/rooms") return WorkClass::kNewRoom;
+  return request.target == "/v1/member/join" || request.target.ends_with("/tickets")
+             ? WorkClass::kJoining
+             : WorkClass::kSinging;
+}
+
 class CoordinatorService final : public Coordinator {
  public:
   CoordinatorService(Environment environment, cluster::NodeDirectory& directory,
@@ -74,7 +82,7 @@ class CoordinatorService final : public Coordinator {
   }
 
   Future<http::Response> handle_request(http::Request request) override {
-    const Status status = co_await limiter_.start_request();
+    const Status status = co_await limiter_.start_request(get_work_class(request));
     if (status) scheduler_.schedule_after(0s, [this] { limiter_.finish_request(); });
     Future<http::Response> reply =
         status ? dispatch_request(std::move(request))

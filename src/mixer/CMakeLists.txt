@@ -1,2 +1,2 @@
 cuckoo_add_module(mixer DIRECTORIES admission commands failover
-  DEPENDS cuckoo_mixer_realtime cuckoo_cluster cuckoo_store_client)
+  DEPENDS cuckoo_mixer_realtime cuckoo_cluster cuckoo_store_client TEST_DEPENDS cuckoo_simulator)

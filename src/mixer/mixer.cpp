@@ -82,6 +82,12 @@ class MixerNode final : public Mixer, private store::CaptureAuthority {
           std::max(statistics.oldest_unfinished_take, room->get_unfinished_take_age());
     }
     append_mixer_metrics(get_load(), statistics, counters_, metrics);
+    metrics.push_back({"cuckoo_control_thread_core_share",
+                       "The part of a core that the control thread used in about the last second.",
+                       context_.control_load.get_core_share()});
+    metrics.push_back({"cuckoo_control_thread_delay_seconds",
+                       "How late the control thread's timers ran in about the last second.",
+                       to_seconds(context_.control_load.get_timer_delay())});
     take_writer_->collect_metrics(metrics);
   }
 
@@ -235,8 +241,8 @@ class MixerNode final : public Mixer, private store::CaptureAuthority {
 
   Future<Result<pb::RoomEvent>> apply_command(pb::RoomCommandRequest request) {
     const Time start = environment_.scheduler.now();
-    auto reply = call_room<pb::RoomEvent>(
-        request.room_id(), [&](RoomController& room) { return room.apply_command(request); });
+    auto reply = context_.seal_queue.track_command(call_room<pb::RoomEvent>(
+        request.room_id(), [&](RoomController& room) { return room.apply_command(request); }));
     Result<pb::RoomEvent> outcome = co_await reply;
     statistics_.count_command(outcome, environment_.scheduler.now() - start);
     co_return outcome;

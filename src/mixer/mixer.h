@@ -42,6 +42,8 @@ struct MixerOptions {
   std::string websocket_url;
   /// Like `count_tunnel_datagrams`, for WebTransport and WebSocket.
   std::function<uint64_t()> count_browser_datagrams = [] { return 0; };
+  /// Returns the CPU time of the calling thread. If it is empty, only seats limit admission.
+  std::function<Duration()> read_cpu_time;
   /// Seats that one mix thread can serve on time, failover reserve included.
   uint32_t thread_seat_limit = 0;
   /// The part of a core in which a thread serves that many.

@@ -5,6 +5,8 @@
 #include "cluster/relay.h"
 #include "cluster/shared_lease.h"
 #include "mixer/admission/capacity_planner.h"
+#include "mixer/admission/control_load.h"
+#include "mixer/admission/seal_queue.h"
 #include "mixer/commands/record_commit.h"
 #include "mixer/failover/quiet_rooms.h"
 #include "mixer/mixer.h"
@@ -52,6 +54,8 @@ struct MixerContext {
   CommitEstimate commit_estimate;
   cluster::RelayTransport relay{environment, directory};
   cluster::SharedLease closed_room_lease{environment};
+  ControlLoad control_load{environment.scheduler, options.read_cpu_time};
+  SealQueue seal_queue{environment.scheduler};
   QuietRooms quiet_rooms{*this};
 };
 

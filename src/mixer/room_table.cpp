@@ -46,6 +46,7 @@ std::string RoomTable::get_refusal_reason() const {
   if (std::ranges::any_of(threads_, &ThreadHandle::is_short_of_cpu) &&
       4 * context_.planner.get_reserved_seats() >= context_.planner.get_seat_capacity())
     return "the host takes over a tenth of a mix thread's time";
+  if (context_.control_load.is_saturated()) return "the mixer's control thread is overloaded";
   return context_.take_writer.get_refusal_reason();
 }
 

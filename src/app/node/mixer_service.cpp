@@ -116,6 +116,7 @@ Result<mixer::MixerOptions> choose_mixing_options(const config::NodeConfig& conf
   }
   mixer::MixerOptions options{.thread_seat_limit = config.thread_seat_limit,
                               .core_share = core_share};
+  options.read_cpu_time = [] { return platform::read_cpu_time(); };
   options.create_engine = [engine](size_t capacity) {
     return create_mix_engine(*engine, capacity);
   };

@@ -4,6 +4,15 @@
 
 namespace cuckoo::coordinator {
 
+/// In the order in which queued requests are served.
+enum class WorkClass {
+  /// What a room needs during a song, and whatever has no other class.
+  kSinging,
+  /// Tickets, joins, and the commands between songs.
+  kJoining,
+  kNewRoom,
+};
+
 /// Bounds the requests in progress, and queues the others. The queue absorbs a burst or an etcd
 /// election. Once it has been non-empty for longer, requests time out before clients hedge them.
 class RequestLimiter {
@@ -17,13 +26,14 @@ class RequestLimiter {
       : scheduler_(scheduler), permits_(scheduler, max_request_count) {}
 
   /// After success the caller must call finish_request().
-  Future<Status> start_request() {
+  Future<Status> start_request(WorkClass work_class = WorkClass::kSinging) {
     if (permits_.get_waiter_count() == 0) queue_start_time_ = scheduler_.now();
     bool has_permit = false;
-    if (permits_.get_waiter_count() < kMaxQueuedRequests) {
+    const int rank = static_cast<int>(work_class);
+    if (permits_.get_waiter_count() < kMaxQueuedRequests || permits_.evict_waiter_after(rank)) {
       const bool is_shedding = is_overloaded() || scheduler_.now() < shedding_end_time_;
-      has_permit = co_await permits_.acquire_permit(is_shedding ? kOverloadQueueTimeout
-                                                                : kBurstQueueTimeout);
+      has_permit = co_await permits_.acquire_permit(
+          is_shedding ? kOverloadQueueTimeout : kBurstQueueTimeout, rank);
       // Shedding empties the queue now and then, which is not the end of the overload.
       if (!has_permit && is_shedding) shedding_end_time_ = scheduler_.now() + kSheddingHoldTime;
     }

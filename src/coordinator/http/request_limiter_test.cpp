@@ -12,12 +12,13 @@ class RequestLimiterTest : public testing::Test {
  protected:
   ~RequestLimiterTest() override { process.kill(); }
 
-  Detached send_request() {
+  Detached send_request(WorkClass work_class = WorkClass::kSinging) {
     const Time start_time = process.now();
-    const Status status = co_await limiter.start_request();
+    const Status status = co_await limiter.start_request(work_class);
     longest_wait = std::max(longest_wait, process.now() - start_time);
     rejected_count += status.has_error(ErrorCode::kRateLimited);
     if (!status) co_return;
+    ++served_counts[work_class];
     EXPECT_LE(++running_count, 256);
     co_await process.sleep_for(100ms);
     --running_count;
@@ -36,6 +37,7 @@ class RequestLimiterTest : public testing::Test {
   RequestLimiter limiter{process, 256};
   size_t running_count = 0;
   size_t rejected_count = 0;
+  std::map<WorkClass, size_t> served_counts;
   Duration longest_wait{};
 };
 
@@ -60,6 +62,18 @@ TEST_F(RequestLimiterTest, ShedsASustainedOverloadQuicklyAndRecoversWhenItEnds) 
   rejected_count = 0;
   send_requests(1, 1s);
   EXPECT_EQ(rejected_count, 0);
+}
+
+TEST_F(RequestLimiterTest, FiveTimesTheCapacityShedsOnlyTheLowerClasses) {
+  for (int elapsed_ms = 0; elapsed_ms < 20'000; ++elapsed_ms) {
+    for (int index = 0; index < 10; ++index) send_request(WorkClass::kNewRoom);
+    for (int index = 0; index < 2; ++index) send_request(WorkClass::kJoining);
+    send_request(WorkClass::kSinging);
+    simulation.world.run_for(1ms);
+  }
+  send_requests(0, 3s);
+  EXPECT_EQ(served_counts[WorkClass::kSinging], 20'000);
+  EXPECT_GT(served_counts[WorkClass::kJoining], 20 * 1500);
 }
 
 TEST_F(RequestLimiterTest, KeepsSheddingAfterTheQueueWasBrieflyEmpty) {

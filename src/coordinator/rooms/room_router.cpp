@@ -19,6 +19,17 @@ constexpr size_t kMaxPendingReads = 8;
 constexpr Duration kRecordReadInterval = 400ms;
 /// From this age, a delivery also waits for a takeover at each standby.
 constexpr Duration kTakeoverWaitAge = 100ms;
+
+WorkClass get_request_class(const pb::RoomCommandRequest& request) {
+  const pb::CommandKind kind = request.command().kind();
+  return kind == pb::COMMAND_SET_SONG || kind == pb::COMMAND_SET_READY ? WorkClass::kJoining
+                                                                       : WorkClass::kSinging;
+}
+
+WorkClass get_request_class(const pb::RoomJoinRequest& request) {
+  return request.join().is_resumption() ? WorkClass::kSinging : WorkClass::kJoining;
+}
+
 }  // namespace
 
 template <typename Request, typename Response>
@@ -214,7 +225,7 @@ template <typename Response, typename Request>
 Future<Result<Response>> RoomRouter::deliver_with_permit(RoomId room_id, Request request,
                                                          std::optional<RoomTimeEstimate> estimate) {
   const Time deadline = environment_.scheduler.now() + kTimeout;
-  const Status status = co_await limiter_.start_request();
+  const Status status = co_await limiter_.start_request(get_request_class(request));
   if (!status) co_return status.error();
   auto reply =
       std::make_shared<Delivery<Request, Response>>(

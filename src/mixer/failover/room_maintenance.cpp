@@ -514,7 +514,12 @@ Detached RoomController::update_placement() {
 
 Detached RoomController::seal_take(pb::TakeDescription take) {
   const std::weak_ptr<RoomController> room = weak_from_this();
-  const Status status = co_await context_.take_writer.seal_take(take);
+  auto seal = context_.seal_queue.run_seal([room, &take, &writer = context_.take_writer] {
+    const auto self = room.lock();
+    return self && self->is_primary() ? writer.seal_take(take)
+                                      : make_ready_future(Status(make_not_primary_error()));
+  });
+  const Status status = co_await seal;
   if (room.expired()) co_return;
   if (status) {
     RoomLog::Proposal proposal =
