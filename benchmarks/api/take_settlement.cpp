@@ -148,7 +148,8 @@ Future<Status> settle_take(ClusterClients& clients, SilentMember& member, Stoppe
       ++member.next_serial;
       co_return Error{ErrorCode::kConflict, "the take was sealed before the member had settled"};
     }
-    co_await clients.loop.sleep_for(grant ? kResendInterval : *get_retry_delay(grant.error().code));
+    const Duration delay = grant ? kResendInterval : *get_retry_delay(grant.error().code);
+    co_await clients.loop.sleep_for(delay);
     epoch = member.placement.epoch();
   }
   ++member.next_serial;
