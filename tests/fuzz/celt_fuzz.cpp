@@ -26,12 +26,16 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   static celt::FrameDecoder decoder(1);
   static celt::FrameEncoder encoder;
   celt::OpenedFrame frame;
-  if (size < 2 || size >= kMaxPayloadBytes || !celt::open_frame({data, size}, {}, frame)) return 0;
+  if (size < 2 || size >= kMaxPayloadBytes) return 0;
+  celt::FrameOpener opener;
+  celt::PerBand<float> energies{};
+  opener.add_frame({data, size}, energies, frame);
+  opener.finish_batch();
+  if (!frame.is_valid) return 0;
 
   audio::Packet packet(size + 1, celt::kTocByte);
   std::copy_n(data, size, &packet[1]);
   celt::Spectrum spectrum{};
-  celt::PerBand<float> energies;
   decoder.add_frame(frame, spectrum, energies);
   decoder.finish_batch();
   const uint32_t final_range =

@@ -119,7 +119,8 @@ HWY_INLINE IntLanes interpolate_allocation(const AllocationParameters& parameter
                                            PerBand<IntLanes>& band_eighths) {
   PerBand<IntLanes> tilts;
   for (int band = 0; band < kBandCount; ++band)
-    tilts[band] = kBandConstants[band].tilt_eighths * (parameters.trim - 8);
+    tilts[band] =
+        multiply_shorts(broadcast_int(kBandConstants[band].tilt_eighths), parameters.trim - 8);
   // A column of the static table, tilted and boosted. `quality` is at least 1.
   const auto get_column = [&](ptrdiff_t band, IntLanes quality) HWY_ATTR {
     const IntLanes base =
@@ -144,8 +145,9 @@ HWY_INLINE IntLanes interpolate_allocation(const AllocationParameters& parameter
   }
   // A point between the two qualities, in steps of 1/64.
   IntLanes step{};
-  const auto interpolate = [&](ptrdiff_t band)
-                               HWY_ATTR { return starts[band] + (step * spans[band] >> 6); };
+  const auto interpolate = [&](ptrdiff_t band) HWY_ATTR {
+    return starts[band] + (multiply_shorts(step, spans[band]) >> 6);
+  };
 #pragma GCC unroll 1
   for (int increase = 32; increase > 0; increase /= 2) {
     step += increase;
@@ -158,9 +160,10 @@ HWY_INLINE IntLanes interpolate_allocation(const AllocationParameters& parameter
 /// Spare bits are spread evenly over units of 8 bins, and the remainder goes to the lowest units.
 HWY_INLINE IntLanes get_spare_share(int band, IntLanes spare_eighths, IntLanes unit_count) {
   const IntLanes per_unit = divide_by_reciprocal(spare_eighths, 1 / to_floats(unit_count));
-  const IntLanes remainder = spare_eighths - per_unit * unit_count;
+  const IntLanes remainder = spare_eighths - multiply_shorts(unit_count, per_unit);
   const int band_units = get_band_width(band) / 8;
-  return per_unit * band_units + get_min(get_max(remainder - kBandStart[band] / 8, 0), band_units);
+  return multiply_shorts(broadcast_int(band_units), per_unit) +
+         get_min(get_max(remainder - kBandStart[band] / 8, 0), band_units);
 }
 
 /// Divides a band's `eighths`, and the excess of the bands below, between fine energy and shape.
@@ -180,7 +183,8 @@ HWY_INLINE void divide_band(int band, IntLanes eighths, Allocation& allocation) 
   const IntLanes fine_bits = get_min(get_min(share, capped >> 3), kMaxFineBits);
   const IntLanes extra_bits = get_min(excess >> 3, kMaxFineBits - fine_bits);
   const LaneMask was_rounded_up =
-      excess > 0 ? 8 * extra_bits >= excess - carried : fine_bits * 8 * width >= biased;
+      excess > 0 ? 8 * extra_bits >= excess - carried
+                 : multiply_shorts(broadcast_int(8 * width), fine_bits) >= biased;
 
   allocation.fine_bits[band] = is_coded ? fine_bits + extra_bits : eighths >> 3;
   allocation.has_low_priority[band] = is_coded ? was_rounded_up : eighths < 8;

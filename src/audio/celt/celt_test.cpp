@@ -12,6 +12,7 @@
 #include "audio/celt/mdct.h"
 #include "audio/celt/pcm_analyzer.h"
 #include "audio/celt/pitch_search.h"
+#include "audio/celt/vector_math.h"
 #include "audio/celt/waveform.h"
 #include "audio/opus_codec.h"
 #include "audio/synthetic_voice.h"
@@ -76,6 +77,14 @@ double get_percentile(std::vector<double> values, size_t percent) {
   return values.at(values.size() * percent / 100);
 }
 
+/// Returns whether the frame is valid.
+bool open_frame(ByteSpan payload, const PerBand<float>& previous_energies, OpenedFrame& frame) {
+  FrameOpener opener;
+  opener.add_frame(payload, previous_energies, frame);
+  opener.finish_batch();
+  return frame.is_valid;
+}
+
 DecodedStream decode_natively(std::span<const audio::Packet> packets) {
   FrameDecoder decoder(1);
   std::vector<Spectrum> spectra(packets.size());
@@ -129,6 +138,43 @@ TEST_P(Celt, ParsesRandomBytesLikeLibopus) {
       ASSERT_EQ(decoder.get_final_range(i), reference.get_final_range()) << batch_size << " " << i;
     }
   }
+}
+
+TEST_P(Celt, OpensAFrameAloneAsInABatch) {
+  struct Frame {
+    OpenedFrame opened;
+    audio::Packet payload;
+    PerBand<float> previous_energies;
+  };
+  FrameOpener opener;
+  int silent_count = 0;
+  int invalid_count = 0;
+  for (size_t batch_size = 1; batch_size <= FrameOpener::kMaxBatchSize; ++batch_size) {
+    std::vector<Frame> frames(batch_size);
+    for (Frame& frame : frames) {
+      frame.payload.resize(2 + random() % (random() % 2 == 0 ? kMaxPayloadBytes - 1 : 12));
+      std::ranges::generate(frame.payload, std::ref(random));
+      // These starts select the silence flag, and an impossibly large residual.
+      const unsigned kind = random() % 8;
+      if (kind == 0) frame.payload[0] = frame.payload[1] = 0xFF;
+      if (kind == 1) frame.payload = {0x6F, 0xFF, 0x1F, 0xFF, 0xFF, 0xFF, 0xFF, 0xFF};
+      for (float& energy : frame.previous_energies) energy = draw_uniform(-12, 12);
+      opener.add_frame(frame.payload, frame.previous_energies, frame.opened);
+    }
+    opener.finish_batch();
+    for (const Frame& frame : frames) {
+      OpenedFrame alone;
+      ASSERT_EQ(open_frame(frame.payload, frame.previous_energies, alone), frame.opened.is_valid);
+      ASSERT_EQ(alone.coarse_energies, frame.opened.coarse_energies);
+      ASSERT_EQ(alone.log_level, frame.opened.log_level);
+      ASSERT_EQ(alone.decoder_state.range, frame.opened.decoder_state.range);
+      ASSERT_EQ(alone.decoder_state.value, frame.opened.decoder_state.value);
+      silent_count += alone.is_silence;
+      invalid_count += !alone.is_valid;
+    }
+  }
+  EXPECT_GT(silent_count, 0);
+  EXPECT_GT(invalid_count, 0);
 }
 
 // Frames agree to rounding error unless they have noise-filled bins, as most with a burst do.
@@ -245,6 +291,19 @@ TEST_P(Celt, EncodesAsAccuratelyAsLibopus) {
   const double reference_snr = measure_snr(audio::encode_stream(voice, {.complexity = 0}));
   EXPECT_GT(reference_snr, 20);
   EXPECT_GT(measure_snr(packets), reference_snr - 0.5);
+}
+
+TEST_P(Celt, FindsTheSamePeakInASpectrumAsInItsSamples) {
+  const std::vector<float> signal = synthesize_bursts(300, 100);
+  PcmAnalyzer analyzer;
+  for (size_t first = 0; first < signal.size(); first += kFrameSamples) {
+    Spectrum spectrum{};
+    analyzer.analyze_frame(std::span(signal).subspan(first).first<kFrameSamples>(), spectrum);
+    std::array<float, kFrameSamples> samples;
+    transform_to_samples(spectrum, samples.data());
+    // The two differ in the filter's initial state, of which 0.55% outlasts the warm-up.
+    EXPECT_NEAR(find_output_peak(spectrum) / find_output_peak(samples), 1, 0.006) << first;
+  }
 }
 
 TEST_P(Celt, FindsThePitchPeriod) {

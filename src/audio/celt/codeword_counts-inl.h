@@ -41,7 +41,7 @@ struct TabulatedCounts {
     for (int i = 0; i < kCount; ++i) {
       const IntLanes limits =
           look_up_entries<kNodeCount>(&row.search_tree[kNodeCount - 1], nodes[i]);
-      nodes[i] = nodes[i] + nodes[i] - (as_ints(indices[i] ^ kSignBit) > limits);
+      nodes[i] = increment_if_greater(nodes[i] + nodes[i], as_ints(indices[i] ^ kSignBit), limits);
     }
     if constexpr (2 * kNodeCount < kPulseLimit) descend_tree<2 * kNodeCount>(indices, nodes);
   }
@@ -53,12 +53,12 @@ struct PolynomialCounts {
   [[nodiscard]] HWY_INLINE UintLanes get_count(IntLanes pulses) const {
     if constexpr (kDimension == 1) return as_uints(get_min(pulses, 1));
     if constexpr (kDimension == 2) return as_uints(get_max(pulses + pulses - 1, 0));
-    return as_uints(2 * pulses * (pulses - 1) + get_min(pulses, 1));
+    return as_uints(multiply_shorts(pulses + pulses, pulses - 1) + get_min(pulses, 1));
   }
   [[nodiscard]] HWY_INLINE UintLanes get_next_count(IntLanes pulses) const {
     if constexpr (kDimension == 1) return UintLanes{} + 1;
     if constexpr (kDimension == 2) return as_uints(pulses + pulses + 1);
-    return as_uints(2 * pulses * (pulses + 1) + 1);
+    return as_uints(multiply_shorts(pulses + pulses, pulses + 1) + 1);
   }
   template <int kCount>
   HWY_INLINE void find_pulses(const UintLanes (&indices)[kCount],

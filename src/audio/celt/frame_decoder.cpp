@@ -2,7 +2,6 @@
 
 #include "audio/celt/mdct.h"
 #include "audio/celt/tables.h"
-#include "audio/celt/vector_math.h"
 #include "base/check.h"
 
 namespace cuckoo::celt {
@@ -30,7 +29,6 @@ void FrameDecoder::finish_batch() {
   parse_frames(jobs, noise_seed_);
   for (const ParseJob& job : jobs) {
     if (job.layout.has_changes) undo_resolution_changes(job.layout, *job.spectrum);
-    scale_bands(compute_band_norms(*job.energies), *job.spectrum);
     if (job.layout.has_short_blocks) convert_short_blocks(*job.spectrum);
   }
   job_count_ = 0;

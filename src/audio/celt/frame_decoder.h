@@ -17,7 +17,7 @@ class FrameDecoder {
   explicit FrameDecoder(size_t max_batch_size);
 
   /// Queues the rest of `frame`, which must stay valid until finish_batch(). That writes `spectrum`
-  /// and `energies`, from which the stream's next frame is predicted.
+  /// and `energies`, from which the stream's next frame is predicted. See kMaxBatchSpanBytes.
   void add_frame(const OpenedFrame& frame, Spectrum& spectrum, PerBand<float>& energies);
   void finish_batch();
 

@@ -59,6 +59,9 @@ HWY_NOINLINE void analyze_spectra(const float* const* lane_bins, const FloatLane
         squares[transposed_count - first_bin + i] = as_floats(as_ints(hn::Mul(rows[i], rows[i])));
     }
     kSummers[band](&squares[kBandStart[band] - first_bin], spectra.power_trees[band]);
+  }
+  // In their own loop, the logarithms run in each other's latency.
+  for (int band = 0; band < kBandCount; ++band) {
     const FloatLanes sum = 1e-30F + gains * gains * spectra.power_trees[band][1];
     spectra.powers[band] = sum;
     const Floats log_sum = hn::Log2(kFloats, __builtin_bit_cast(Floats, sum));
@@ -86,14 +89,17 @@ class LaneEncoder {
         searcher_(searcher),
         jobs_(jobs),
         plan_(searcher.plans[first_frame_index / kLanes]) {
-    spectra_.frame_keys =
-        VectorKey<IntLanes>::pack_frame_index(get_lane_indices() + first_frame_index);
     FloatLanes gains{};
-    for (int lane = 0; lane < kLanes; ++lane) gains[lane] = get_job(lane).gain;
-    analyze_spectra(searcher.frame_bins + first_frame_index, gains, spectra_);
+    const float* lane_bins[kLanes];
+    for (int lane = 0; lane < kLanes; ++lane) {
+      const FrameEncoder::Job& job = get_job(lane);
+      gains[lane] = job.gain;
+      lane_bins[lane] = job.spectrum->bins.data();
+      spectra_.frame_keys[lane] = searcher.bins.get_frame_key(*job.spectrum);
+    }
+    analyze_spectra(lane_bins, gains, spectra_);
     update_mean_powers();
-    plan_.round_count = 0;
-    plan_.slot_rounds = {};
+    plan_.clear();
   }
 
   template <typename... Encoders>
@@ -105,7 +111,7 @@ class LaneEncoder {
                                                    encoders.searcher_.plans,
                                                    encoders.encoders_.get_positions()})...);
     for (const ShapePlan* plan : {&encoders.plan_...}) {
-      for (int i = 0; i < plan->round_count; ++i) queues.add_vectors(plan->rounds[i].fields);
+      for (int i = 1; i < plan->round_count; ++i) queues.add_vectors(plan->rounds[i].fields);
     }
   }
 
@@ -209,11 +215,12 @@ class LaneEncoder {
       prediction += kResidualWeight * residual;
 
       const IntLanes symbol = (2 * residual) ^ (residual >> 31);
-      const IntLanes bounds =
-          gather_words(tables_.intra_energy[band].cumulative.data(), 2 * symbol);
+      const IntLanes bounds = gather_words(&tables_.energy_distributions[band].rows[1], 2 * symbol);
       const IntLanes low = bounds & 0xFFFF;
-      encoders_.write_symbol({low, (bounds >> 16 & 0xFFFF) - low},
-                             broadcast_int(EnergyDistribution::kTotal), kAllLanes);
+      encoders_.write_symbol(
+          {low, (bounds >> 16 & 0xFFFF) - low},
+          encoders_.get_positions().divide_range_by_power_of_2(EnergyDistribution::kTotal),
+          kAllLanes);
       encoders_.store_output();
     }
   }
@@ -300,11 +307,7 @@ void encode_frames(const Tables& tables, std::span<FrameEncoder::Job> jobs) {
   };
   Slot slots[FrameEncoder::kMaxBatchSize / kLanes];
   ShapePlan plans[std::size(slots)];
-  // Spare lanes repeat the last frame.
-  std::array<const float*, FrameEncoder::kMaxBatchSize> frame_bins;
-  for (size_t i = 0; i < frame_bins.size(); ++i)
-    frame_bins[i] = jobs[std::min(i, jobs.size() - 1)].spectrum->bins.data();
-  const PlanSearcher searcher{tables, frame_bins.data(), plans};
+  const PlanSearcher searcher{tables, BatchBins<const float>(jobs), plans};
   SearchQueues queues(tables, searcher);
   size_t slot_count = 0;
   for (size_t first = 0; first < jobs.size(); first += kLanes) {

@@ -35,6 +35,7 @@ class FrameEncoder {
 
   /// finish_batch() encodes gain * spectrum to `packet` and updates `mean_powers`. Until then
   /// `spectrum`, which must be finite, must not change. A smaller `packet_size` lowers the bitrate.
+  /// See kMaxBatchSpanBytes.
   void add_frame(const Spectrum& spectrum, MeanPowers& mean_powers, PacketBuffer packet,
                  float gain = 1, size_t packet_size = kNominalPayloadBytes);
   /// Uses 0.9 MB of stack.

@@ -84,8 +84,10 @@ using CodewordQueues = VectorQueues<4, CodewordDecoder>;
 
 /// The codewords of one leaf of a traversal.
 struct CodewordRound {
+  /// See GroupDecoder. A lane without a partition has a layout of 0.
   CodewordQueues::Fields fields;
-  LaneMask needs_noise;
+  /// The factor of the norms, which is known only after the traversal.
+  const FloatLanes* band_norm;
 };
 
 /// The Coder of a ShapeTraversal that reads the symbols.
@@ -96,8 +98,12 @@ struct ShapeReader {
   CodewordRound*& next_round;
   IntLanes spread_factors;
   IntLanes frame_keys;
+  const PerBand<FloatLanes>& band_norms;
   /// At least this many bits of the decoders' input are loaded.
   int loaded_bit_count = 0;
+  /// Of the current symbol.
+  DividedRange division{};
+  IntLanes value{};
 
   [[nodiscard]] HWY_INLINE IntLanes get_used_eighths() const { return decoders.get_used_eighths(); }
 
@@ -109,39 +115,61 @@ struct ShapeReader {
     loaded_bit_count -= bit_count;
   }
 
-  HWY_INLINE IntLanes code_angle(const TreeNode&, const Partition& partition, IntLanes step_count,
-                                 LaneMask active) {
-    reserve_input(kMaxAngleBits);
-    const LaneMask is_split_in_time = partition.block_count > 1;
-    // A split in time has a uniform distribution. Its 257 finest values need one raw bit.
-    const LaneMask has_raw_bit = active & is_split_in_time & (step_count == 256);
-    const IntLanes uniform_total = step_count + 1 - (has_raw_bit & 128);
-    const IntLanes value =
-        decoders.peek_symbol(is_split_in_time ? uniform_total : get_triangular_total(step_count));
-    IntLanes step = is_split_in_time ? value : find_triangular_step(value, step_count);
-    const SymbolInterval interval = get_triangular_interval(step, step_count);
-    decoders.consume_symbol(
-        {is_split_in_time ? value : interval.low, is_split_in_time ? 1 : interval.width}, active);
-    if (is_any_set(has_raw_bit)) {
-      decoders.load_raw_bits();
-      step =
-          get_min(step << (has_raw_bit & 1) | decoders.read_raw_bits(has_raw_bit & 1), step_count);
-    }
-    return step;
+  /// A split in time has a uniform distribution. Its 257 finest values need one raw bit.
+  static HWY_INLINE LaneMask needs_raw_bit(const Partition& partition, const SplitSymbol& split) {
+    return (partition.block_count > 1) & (split.step_count == 256);
   }
 
-  HWY_INLINE void code_vector(int, const Partition& partition, Codebook codebook) {
+  HWY_INLINE void start_angle(const TreeNode&, const Partition& partition, SplitSymbol& split) {
+    const IntLanes uniform_total = split.step_count + 1 - (needs_raw_bit(partition, split) & 128);
+    division = decoders.get_positions().divide_range(
+        partition.block_count > 1 ? uniform_total : get_triangular_total(split.step_count));
+  }
+
+  HWY_INLINE void select_angle(const Partition& partition, SplitSymbol& split) {
+    value = decoders.peek_symbol(division);
+    split.step = partition.block_count > 1 ? value : find_triangular_step(value, split.step_count);
+  }
+
+  HWY_INLINE void finish_angle(const Partition& partition, SplitSymbol& split) {
+    reserve_input(kMaxAngleBits);
+    const LaneMask is_split_in_time = partition.block_count > 1;
+    const SymbolInterval interval = get_triangular_interval(split.step, split.step_count);
+    decoders.consume_symbol(
+        {is_split_in_time ? value : interval.low, is_split_in_time ? 1 : interval.width}, division,
+        split.active);
+    if (const LaneMask has_raw_bit = split.active & needs_raw_bit(partition, split);
+        is_any_set(has_raw_bit)) {
+      decoders.load_raw_bits();
+      const IntLanes bit_count = has_raw_bit & 1;
+      split.step =
+          get_min(split.step << bit_count | decoders.read_raw_bits(bit_count), split.step_count);
+    }
+  }
+
+  static HWY_INLINE SplitAngle get_split_angle(const SplitSymbol& split) {
+    return dequantize_angle(split.step, split.step_count);
+  }
+
+  HWY_INLINE void start_vector(int, const Partition&, Codebook codebook) {
+    division = decoders.get_positions().divide_range(codebook.get_symbol_count());
+  }
+
+  HWY_INLINE void code_vector(Codebook codebook) {
+    value = decoders.peek_symbol(division);
     reserve_input(kMaxCodewordBits);
-    const IntLanes pulse_count = codebook.get_pulse_count();
+    decoders.consume_value(value, division, codebook.get_pulse_count() > 0);
+  }
+
+  HWY_INLINE void finish_vector(int slot, const Partition& partition, Codebook codebook) {
     const IntLanes raw_bit_count = codebook.get_raw_bit_count();
-    const IntLanes symbol = decoders.peek_symbol(codebook.get_symbol_count());
-    decoders.consume_symbol({symbol, broadcast_int(1)}, pulse_count > 0);
     decoders.load_raw_bits();
-    const IntLanes indices = as_ints(as_uints(symbol) << as_uints(raw_bit_count)) |
-                             decoders.read_raw_bits(raw_bit_count);
-    *next_round++ = {{partition.key | pulse_count | frame_keys, indices,
-                      partition.block_count | spread_factors << 8, as_ints(partition.gain)},
-                     partition.active & (pulse_count == 0)};
+    const IntLanes indices =
+        as_ints(as_uints(value) << as_uints(raw_bit_count)) | decoders.read_raw_bits(raw_bit_count);
+    *next_round++ = {
+        {partition.key + codebook.get_pulse_count() + frame_keys, indices,
+         (partition.block_count | spread_factors << 8) & partition.active, as_ints(partition.gain)},
+        &band_norms[static_cast<unsigned>(slot) / kSlotsPerBand]};
   }
 };
 
@@ -150,11 +178,12 @@ class LaneParser {
  public:
   /// Reads everything before the shapes. first_frame_index is the index of the first job in
   /// `batch`.
-  HWY_NOINLINE LaneParser(std::span<ParseJob> batch, size_t first_frame_index)
+  HWY_NOINLINE LaneParser(std::span<ParseJob> batch, const BatchBins<float>& bins,
+                          size_t first_frame_index)
       : jobs_(batch.subspan(first_frame_index,
-                            std::min<size_t>(kLanes, batch.size() - first_frame_index))),
-        frame_keys_(VectorKey<IntLanes>::pack_frame_index(get_lane_indices() +
-                                                          static_cast<int>(first_frame_index))) {
+                            std::min<size_t>(kLanes, batch.size() - first_frame_index))) {
+    for (size_t lane = 0; lane < jobs_.size(); ++lane)
+      frame_keys_[lane] = bins.get_frame_key(*jobs_[lane].spectrum);
     const LaneMask has_short_blocks = load_frames();
     decoders_.load_input();
     read_block_counts(decoders_, has_short_blocks, block_counts_);
@@ -175,7 +204,7 @@ class LaneParser {
     return {allocation_,
             &block_counts_,
             decoders_.get_total_eighths() - 8 * anti_collapse_bits_,
-            {decoders_, next_round, spread_factors_, frame_keys_},
+            {decoders_, next_round, spread_factors_, frame_keys_, band_norms_},
             get_lane_indices() < static_cast<int>(jobs_.size())};
   }
 
@@ -185,38 +214,43 @@ class LaneParser {
     decoders_.read_raw_bits(anti_collapse_bits_);
     const LeftoverBits leftover = assign_leftover_bits(allocation_, decoders_.get_remaining_bits());
     const IntLanes leftover_word = decoders_.read_raw_bits(leftover.count);
-    PerBand<FloatLanes> corrections;
+    PerBand<FloatLanes> energies;
+    load_bands([&](int lane) { return &get_job(lane).frame->coarse_energies; }, energies);
     LaneMask has_blocks{};
     for (int band = 0; band < kBandCount; ++band) {
       const IntLanes extra_bits = (leftover.indices[band] < leftover.count) & 1;
       const IntLanes level =
           fine_energies_[band] << extra_bits | (leftover_word >> leftover.indices[band] & 1);
-      corrections[band] =
-          (to_floats(level) + 0.5F) / to_floats(1 << (allocation_.fine_bits[band] + extra_bits)) -
-          0.5F;
+      // 2 to the power of minus the level's bit count.
+      const FloatLanes step = as_floats((127 - allocation_.fine_bits[band] - extra_bits) << 23);
+      energies[band] += (to_floats(level) + 0.5F) * step - 0.5F;
+      band_norms_[band] = compute_band_norm(energies[band] + kEnergyOffset[band]);
       has_blocks |= block_counts_[band] > 1;
     }
+    store_bands(energies, std::ssize(jobs_), [&](int lane) { return jobs_[lane].energies; });
+    store_bands(band_norms_, std::ssize(jobs_), [&](int lane) { return &jobs_[lane].band_norms; });
     for (size_t lane = 0; lane < jobs_.size(); ++lane) {
       ParseJob& job = jobs_[lane];
-      const OpenedFrame& frame = *job.frame;
-      PerBand<float>& energies = *job.energies;
-      for (int band = 0; band < kBandCount; ++band) {
-        energies[band] = frame.coarse_energies[band] + corrections[band][lane];
+      job.layout.has_short_blocks = job.frame->has_short_blocks;
+      job.layout.has_changes = job.layout.has_short_blocks || has_blocks[lane];
+      for (int band = 0; job.layout.has_changes && band < kBandCount; ++band)
         job.layout.block_counts[band] = block_counts_[band][lane];
-      }
-      job.layout.has_short_blocks = frame.has_short_blocks;
-      job.layout.has_changes = frame.has_short_blocks || has_blocks[lane];
       job.coded_band_count = allocation_.coded_band_count[lane];
-      job.final_range = decoders_.get_ranges()[lane];
+      job.final_range = decoders_.get_positions().range[lane];
     }
   }
 
  private:
-  /// Returns which frames have short blocks. Spare lanes repeat the last frame.
+  /// Spare lanes repeat the last frame.
+  [[nodiscard]] ParseJob& get_job(size_t lane) const {
+    return jobs_[std::min(lane, jobs_.size() - 1)];
+  }
+
+  /// Returns which frames have short blocks.
   LaneMask load_frames() {
     LaneMask has_short_blocks{};
     for (int lane = 0; lane < kLanes; ++lane) {
-      const OpenedFrame& frame = *jobs_[std::min<size_t>(lane, jobs_.size() - 1)].frame;
+      const OpenedFrame& frame = *get_job(lane).frame;
       decoders_.load_frame(lane, frame);
       has_short_blocks[lane] = frame.has_short_blocks ? -1 : 0;
     }
@@ -224,11 +258,12 @@ class LaneParser {
   }
 
   std::span<ParseJob> jobs_;
-  IntLanes frame_keys_;
+  IntLanes frame_keys_{};
   IntLanes spread_factors_;
   IntLanes anti_collapse_bits_;
   PerBand<IntLanes> block_counts_;
   PerBand<IntLanes> fine_energies_;
+  PerBand<FloatLanes> band_norms_;
   Allocation allocation_;
   RangeDecoders decoders_;
 };
@@ -245,7 +280,8 @@ class BatchParser {
     queues_.finish_batch();
     for (const ParseJob& job : jobs_) {
       for (int band = job.coded_band_count; band < kBandCount; ++band)
-        fill_noise(&job.spectrum->bins[kBandStart[band]], get_band_width(band), 1);
+        fill_noise(&job.spectrum->bins[kBandStart[band]], get_band_width(band),
+                   job.band_norms[band]);
     }
   }
 
@@ -260,26 +296,29 @@ class BatchParser {
       queues_.finish_batch();
       rounds_end_ = rounds_;
     }
-    LaneParser parsers[] = {LaneParser(jobs_, first_frame_index + kIndices * kLanes)...};
+    LaneParser parsers[] = {LaneParser(jobs_, bins_, first_frame_index + kIndices * kLanes)...};
     CodewordRound* next_round = rounds_end_;
     ShapeTraversal<ShapeReader>::code_bands(tables_, parsers[kIndices].start_shapes(next_round)...);
     for (LaneParser& parser : parsers) parser.store_results();
-    for (const CodewordRound& round : std::span(rounds_end_, next_round)) {
+    for (CodewordRound& round : std::span(rounds_end_, next_round)) {
+      auto& [keys, indices, layouts, norms] = round.fields;
+      norms = as_ints(as_floats(norms) * *round.band_norm);
       queues_.add_vectors(round.fields);
-      if (is_any_set(round.needs_noise)) [[unlikely]]
-        fill_empty_vectors(round);
+      const LaneMask is_empty = (layouts != 0) & (VectorKey<IntLanes>{keys}.get_pulse_count() == 0);
+      if (is_any_set(is_empty)) [[unlikely]]
+        fill_empty_vectors(round, is_empty);
     }
     rounds_end_ = next_round;
   }
 
-  HWY_NOINLINE void fill_empty_vectors(const CodewordRound& round) {
+  HWY_NOINLINE void fill_empty_vectors(const CodewordRound& round, LaneMask is_empty) {
     const auto& [keys, indices, layouts, norms] = round.fields;
-    for (unsigned lanes = combine_bits(round.needs_noise & 1 << get_lane_indices()); lanes != 0;
+    for (unsigned lanes = combine_bits(is_empty & 1 << get_lane_indices()); lanes != 0;
          lanes &= lanes - 1) {
       const int lane = std::countr_zero(lanes);
       const VectorKey<int> key{keys[lane]};
-      fill_noise(&jobs_[key.get_frame_index()].spectrum->bins[key.get_first_bin()],
-                 tables_.dimensions[key.get_dimension_index()], as_floats(norms)[lane]);
+      fill_noise(bins_.base + key.get_first_bin(), tables_.dimensions[key.get_dimension_index()],
+                 as_floats(norms)[lane]);
     }
   }
 
@@ -293,7 +332,8 @@ class BatchParser {
   std::span<ParseJob> jobs_;
   uint32_t& noise_seed_;
   CodewordRound* rounds_end_ = rounds_;
-  CodewordQueues queues_{tables_, {tables_, jobs_.data()}};
+  const BatchBins<float> bins_{jobs_};
+  CodewordQueues queues_{tables_, {tables_, bins_.base}};
   CodewordRound rounds_[kQueuedRoundCount + 2 * kSlotCount];
 };
 

@@ -10,11 +10,12 @@ namespace cuckoo::celt {
 struct ParseJob {
   /// Must not have the silence flag.
   const OpenedFrame* frame;
-  /// Receives each band's shape with a norm of 1, at its coded resolution.
+  /// Receives each band at its coded resolution.
   Spectrum* spectrum;
   PerBand<float>* energies;
   /// Results.
   BlockLayout layout;
+  PerBand<float> band_norms;
   int coded_band_count;
   uint32_t final_range;
 };

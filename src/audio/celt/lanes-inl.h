@@ -6,6 +6,7 @@
 #endif
 
 #include <bit>
+#include <numbers>
 
 #include "audio/celt/simd-inl.h"
 
@@ -67,12 +68,49 @@ HWY_INLINE Vector get_max(Vector left, VectorOrScalar right) {
   return __builtin_bit_cast(Vector, hn::Max(to_highway(left), to_highway(right - Vector{})));
 }
 
+/// Adds 1 to `values` where left > right.
+HWY_INLINE IntLanes increment_if_greater(IntLanes values, IntLanes left, IntLanes right) {
+#if HWY_ARCH_X86 && HWY_TARGET <= HWY_AVX3  // GCC would convert the mask register to a vector.
+  return as_ints(_mm512_mask_sub_epi32(to_highway(values).raw,
+                                       hn::Gt(to_highway(left), to_highway(right)).raw,
+                                       to_highway(values).raw, to_highway(kAllLanes).raw));
+#else
+  return values - (left > right);
+#endif
+}
+
+/// The product of `left` in [0, 2^15) and `right` in [-2^15, 2^15). On x86 it has half the cost of
+/// a general one.
+template <typename VectorOrScalar>
+HWY_INLINE IntLanes multiply_shorts(IntLanes left, VectorOrScalar right) {
+  const IntLanes factor = right - kZeroLanes;
+#if HWY_ARCH_X86 && HWY_TARGET <= HWY_AVX3
+  return as_ints(_mm512_madd_epi16(to_highway(left).raw, to_highway(factor).raw));
+#elif HWY_TARGET == HWY_AVX2
+  return as_ints(_mm256_madd_epi16(to_highway(left).raw, to_highway(factor).raw));
+#else
+  return left * factor;
+#endif
+}
+
 HWY_INLINE FloatLanes get_magnitude(FloatLanes values) {
   return as_floats(as_ints(hn::Abs(to_highway(values))));
 }
 
 HWY_INLINE FloatLanes compute_square_root(FloatLanes values) {
   return as_floats(as_ints(hn::Sqrt(to_highway(values))));
+}
+
+/// Returns 2^log_norm with a relative error under 3e-7.
+HWY_INLINE FloatLanes compute_band_norm(FloatLanes log_norm) {
+  // The limits keep squares of coefficients finite and normal.
+  const FloatLanes exponent = get_min(get_max(log_norm, -40.0F), 17.0F);
+  const IntLanes whole = to_ints(exponent + 127.5F);
+  const FloatLanes fraction = (exponent - to_floats(whole - 127)) * std::numbers::ln2_v<float>;
+  FloatLanes series = FloatLanes{} + 1.0F / 720;
+  for (const float factorial : {120.0F, 24.0F, 6.0F, 2.0F, 1.0F, 1.0F})
+    series = series * fraction + 1 / factorial;
+  return series * as_floats(whole << 23);
 }
 
 /// Exact integer division of a `dividend` in [0, 2^22], given the divisor's reciprocal.

@@ -242,7 +242,8 @@ HWY_NOINLINE void transform_long_block(const LongDirection& direction, const flo
 
 void transform_to_spectrum(const float* folded_samples, Spectrum& spectrum) {
   transform_long_block(get_transforms().forward, folded_samples, spectrum.bins.data());
-  std::fill(spectrum.bins.begin() + kBinCount, spectrum.bins.end(), 0);
+  for (int bin = kBinCount; bin < kBinCount + kMaxLanes; bin += kLanes)
+    store_floats(FloatLanes{}, &spectrum.bins[bin]);
 }
 
 void transform_to_samples(const Spectrum& spectrum, float* folded_samples) {

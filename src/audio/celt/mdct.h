@@ -18,6 +18,7 @@ void fold_boundary(float* boundary);
 void unfold_boundary(float* boundary);
 
 void transform_to_spectrum(const float* folded_samples, Spectrum& spectrum);
+/// Does not read the padding of `spectrum`.
 void transform_to_samples(const Spectrum& spectrum, float* folded_samples);
 
 /// Replaces kShortBlockCount interleaved short MDCTs by the long MDCT of the same signal. Both

@@ -69,6 +69,9 @@ struct alignas(64) Spectrum {
   std::array<float, kBinCount + kMaxLanes> bins;
 };
 
+/// The spectra of one batch of the encoder or decoder must lie in one array of at most this size.
+inline constexpr size_t kMaxBatchSpanBytes = 1 << 20;
+
 /// The samples between two frame boundaries, with both overlaps folded (see mdct.h).
 using FoldedSamples = std::span<const float, kFrameSamples>;
 

@@ -6,7 +6,6 @@
 #endif
 
 #include "audio/celt/codeword_counts-inl.h"
-#include "audio/celt/frame_parser.h"
 #include "audio/celt/shuffle-inl.h"
 #include "audio/celt/vector_queues-inl.h"
 
@@ -20,7 +19,8 @@ struct Rotation {
 
 /// `factors` is f_r of RFC 6716, section 4.3.4.3.
 HWY_INLINE Rotation compute_spreading_rotation(int dimension, IntLanes pulses, IntLanes factors) {
-  const FloatLanes gain = static_cast<float>(dimension) / to_floats(dimension + factors * pulses);
+  const FloatLanes gain =
+      static_cast<float>(dimension) / to_floats(dimension + multiply_shorts(factors, pulses));
   const FloatLanes angle = gain * gain * 0.78539816F;
   // The Taylor series is accurate to 4e-7, since the angle is at most 45 degrees.
   FloatLanes series = FloatLanes{} + 1;
@@ -51,6 +51,7 @@ class GroupDecoder {
   HWY_INLINE void expand_indices(const Tables& tables) {
     IntLanes max_pulses{};
     for (int group = 0; group < kGroupCount; ++group) {
+      squared_norms_[group] = FloatLanes{};
       pulses_left_[group] = get_pulses(group);
       max_pulses = get_max(max_pulses, pulses_left_[group]);
     }
@@ -104,36 +105,26 @@ class GroupDecoder {
     }
   }
 
-  /// Scales the first vector_count vectors and writes them to their spectra.
-  HWY_INLINE void store_vectors(const ParseJob* jobs, int vector_count) const {
+  /// Scales the vectors and writes them to their spectra. `bins` is BatchBins::base.
+  HWY_INLINE void store_vectors(float* bins) const {
     Row scales;
     for (int group = 0; group < kGroupCount; ++group)
       scales[group] = as_floats(norms_[group]) / compute_square_root(squared_norms_[group]);
 #pragma GCC unroll 1
-    for (int group = 0; group < kGroupCount; ++group, vector_count -= kLanes) {
-      float discarded[kMaxBandWidth];
-      float* outputs[kLanes];
-      for (int lane = 0; lane < kLanes; ++lane) {
-        const VectorKey<int> key{keys_[group][lane]};
-        outputs[lane] = &jobs[key.get_frame_index()].spectrum->bins[key.get_first_bin()];
-      }
-      if (vector_count < kLanes) std::fill(outputs + vector_count, outputs + kLanes, &discarded[0]);
-      FloatLanes square[kLanes];
-      if (dimension_ < kLanes) {
-        for (int i = 0; i < kLanes; ++i)
-          square[i] = rows_[std::min(i, dimension_ - 1)][group] * scales[group];
-        transpose_square(square);
-        for (int lane = 0; lane < kLanes; ++lane)
-          store_first_lanes(to_highway(square[lane]), dimension_, outputs[lane]);
+    for (int group = 0; group < kGroupCount; ++group) {
+      LaneOffsets offsets(VectorKey<IntLanes>{keys_[group]}.get_first_bin());
+      if (dimension_ < kTileSize) {
+        for (int i = 0; i < dimension_; ++i)
+          hn::ScatterIndex(to_highway(rows_[i][group] * scales[group]), kFloats, bins + i,
+                           to_highway(VectorKey<IntLanes>{keys_[group]}.get_first_bin()));
         continue;
       }
-      // The last square may overlap the one before it, because masked stores are slow with AVX2.
-      for (int end = kLanes; end < dimension_ + kLanes; end += kLanes) {
-        const ptrdiff_t offset = std::min(end, dimension_) - kLanes;
-        for (int i = 0; i < kLanes; ++i) square[i] = rows_[offset + i][group] * scales[group];
-        transpose_square(square);
-        for (int lane = 0; lane < kLanes; ++lane)
-          store_floats(square[lane], outputs[lane] + offset);
+      // The last tile may overlap the one before it.
+      for (int end = kTileSize; end < dimension_ + kTileSize; end += kTileSize) {
+        const ptrdiff_t offset = std::min(end, dimension_) - kTileSize;
+        Tile tile;
+        for (int i = 0; i < kTileSize; ++i) tile[i] = rows_[offset + i][group] * scales[group];
+        store_tile(tile, bins + offset, offsets);
       }
     }
   }
@@ -220,7 +211,7 @@ class GroupDecoder {
   /// The codeword of the elements that are not extracted yet.
   UintLanes suffix_indices_[kGroupCount];
   IntLanes pulses_left_[kGroupCount];
-  Row squared_norms_{};
+  Row squared_norms_;
   /// Separate storage lets the compiler keep the other members in registers.
   Row* rows_;
 };
@@ -228,24 +219,25 @@ class GroupDecoder {
 /// The Processor of VectorQueues that writes the vector of each codeword to its frame's spectrum.
 struct CodewordDecoder {
   const Tables& tables;
-  const ParseJob* jobs;
+  /// BatchBins::base.
+  float* bins;
 
   HWY_INLINE void process_groups(int dimension, int vector_count,
                                  const VectorGroups<4>& groups) const {
     int group = 0;
     for (; (group + 1) * kLanes < vector_count; group += 2)
-      decode_groups<2>(dimension, vector_count, groups, group);
-    if (group * kLanes < vector_count) decode_groups<1>(dimension, vector_count, groups, group);
+      decode_groups<2>(dimension, groups, group);
+    if (group * kLanes < vector_count) decode_groups<1>(dimension, groups, group);
   }
 
   template <int kGroupCount>
-  HWY_NOINLINE void decode_groups(int dimension, int vector_count, const VectorGroups<4>& groups,
+  HWY_NOINLINE void decode_groups(int dimension, const VectorGroups<4>& groups,
                                   int first_group) const {
     FloatLanes rows[kMaxBandWidth][kGroupCount];
     GroupDecoder<kGroupCount> decoder(dimension, groups, first_group, rows);
     decoder.expand_indices(tables);
     decoder.spread_pulses();
-    decoder.store_vectors(jobs, vector_count - first_group * kLanes);
+    decoder.store_vectors(bins);
   }
 };
 

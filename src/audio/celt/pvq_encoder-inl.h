@@ -36,20 +36,15 @@ class PulseSearch {
   HWY_INLINE PulseSearch(int dimension, const IntLanes* keys, Workspace& workspace)
       : dimension_(dimension), keys_(keys), rows_(workspace.rows), scores_(workspace.scores) {}
 
-  /// frame_bins has the spectrum of each frame index.
-  HWY_INLINE void load_inputs(const float* const* frame_bins) {
+  /// `bins` is BatchBins::base.
+  HWY_INLINE void load_inputs(const float* bins) {
 #pragma GCC unroll 1
     for (int group = 0; group < kGroupCount; ++group) {
-      const float* inputs[kLanes];
-      for (int lane = 0; lane < kLanes; ++lane) {
-        const VectorKey<int> key{keys_[group][lane]};
-        inputs[lane] = frame_bins[key.get_frame_index()] + key.get_first_bin();
-      }
-      for (ptrdiff_t offset = 0; offset < dimension_; offset += kLanes) {
-        FloatLanes square[kLanes];
-        for (int lane = 0; lane < kLanes; ++lane) square[lane] = load_floats(inputs[lane] + offset);
-        transpose_square(square);
-        for (int i = 0; i < kLanes; ++i) rows_[offset + i].inputs[group] = square[i];
+      LaneOffsets offsets(VectorKey<IntLanes>{keys_[group]}.get_first_bin());
+      for (ptrdiff_t offset = 0; offset < dimension_; offset += kTileSize) {
+        Tile tile;
+        load_tile(bins + offset, offsets, tile);
+        for (int i = 0; i < kTileSize; ++i) rows_[offset + i].inputs[group] = tile[i];
       }
     }
   }
@@ -201,11 +196,11 @@ class PulseSearch {
 
 /// Searches for a codeword in the direction of each vector of kGroupCount groups of `keys`.
 template <int kGroupCount>
-HWY_NOINLINE void search_codewords(const Tables& tables, const float* const* frame_bins,
-                                   int dimension, const IntLanes* keys, IntLanes* indices) {
+HWY_NOINLINE void search_codewords(const Tables& tables, const float* bins, int dimension,
+                                   const IntLanes* keys, IntLanes* indices) {
   typename PulseSearch<kGroupCount>::Workspace workspace;
   PulseSearch<kGroupCount> search(dimension, keys, workspace);
-  search.load_inputs(frame_bins);
+  search.load_inputs(bins);
   search.round_down();
   search.find_thresholds();
   search.compute_indices(tables, indices);

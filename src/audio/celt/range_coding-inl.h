@@ -39,6 +39,13 @@ HWY_INLINE SymbolInterval get_symbol_interval(IntLanes symbol,
   return {low, look_up_entries<kMaxLanes>(table.data(), symbol + 1) - low};
 }
 
+/// A range that is divided among `total` equally likely values.
+struct DividedRange {
+  IntLanes total;
+  /// The range of one value, rounded down.
+  UintLanes step;
+};
+
 /// The part of the range coders' state that is equal in the encoder and the decoder (RFC 6716,
 /// sections 4.1 and 5.1). In all coders, a lane outside the `active` mask does not change.
 struct RangePositions {
@@ -60,18 +67,25 @@ struct RangePositions {
     return estimate + is_negative(limit - ((bits >> 8 & 0x7FFF) | 0x8000));
   }
 
-  /// Returns range / total for a `total` of 2 to 2^15: a float estimate, then its correction.
-  [[nodiscard]] HWY_INLINE UintLanes divide_range(IntLanes total) const {
+  /// `total` is 2 to 2^15. The division is a float estimate, then its correction.
+  [[nodiscard]] HWY_INLINE DividedRange divide_range(IntLanes total) const {
     const FloatLanes reciprocal = 1 / to_floats(total);
     // The estimate is low on purpose, so that the remainder is positive.
     const UintLanes estimate = as_uints(to_ints(to_floats(as_ints(range - 1024)) * reciprocal));
     const IntLanes remainder = as_ints(range - estimate * as_uints(total));
-    return estimate + as_uints(divide_by_reciprocal(remainder, reciprocal));
+    // Unlike divide_by_reciprocal, this is one fused operation. It is exact for so small a
+    // quotient.
+    return {total,
+            estimate + as_uints(to_ints(to_floats(remainder) * reciprocal + 0.5F * reciprocal))};
+  }
+  [[nodiscard]] HWY_INLINE DividedRange divide_range_by_power_of_2(int total) const {
+    return {broadcast_int(total), range >> std::countr_zero(static_cast<unsigned>(total))};
   }
 
-  /// The range of `symbol`. `step` is range / total, and the first symbol gets the remainder.
-  [[nodiscard]] HWY_INLINE UintLanes get_subrange(const SymbolInterval& symbol, IntLanes total,
-                                                  UintLanes step) const {
+  /// The range of `symbol`. The first symbol gets the remainder of the division.
+  [[nodiscard]] HWY_INLINE UintLanes get_subrange(const SymbolInterval& symbol,
+                                                  const DividedRange& division) const {
+    const auto& [total, step] = division;
     return symbol.low == 0 ? range - step * as_uints(total - symbol.width)
                            : step * as_uints(symbol.width);
   }

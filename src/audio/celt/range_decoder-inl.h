@@ -11,16 +11,13 @@
 HWY_BEFORE_NAMESPACE();
 namespace cuckoo::celt::HWY_NAMESPACE {
 
-/// The range decoders of kLanes frames, which resume where open_frame stopped.
+/// The range decoders of kLanes frames, which resume from their decoder_state.
 class RangeDecoders {
  public:
   HWY_INLINE void load_frame(int lane, const OpenedFrame& frame) {
     const int size = frame.payload_size;
-    const uint8_t* HWY_RESTRICT payload = frame.payload.data();
-    uint8_t* HWY_RESTRICT reversed = &reversed_bytes_[lane * kLaneStride + kPaddingBytes];
-    __builtin_memset(reversed - kPaddingBytes, 0, kPaddingBytes);
-    for (int i = 0; i < size; ++i) reversed[i] = payload[size - 1 - i];
-    __builtin_memset(reversed + size, 0, kPaddingBytes);
+    for (int i = 0; i < size + 2 * kPaddingBytes; i += kCopiedBytes)
+      std::memcpy(&reversed_bytes_[lane * kLaneStride + i], &frame.reversed_bytes[i], kCopiedBytes);
     sizes_[lane] = size;
     values_[lane] = frame.decoder_state.value;
     positions_.range[lane] = frame.decoder_state.range;
@@ -28,7 +25,11 @@ class RangeDecoders {
     positions_.raw_bits[lane] = frame.decoder_state.raw_bits;
   }
 
-  [[nodiscard]] HWY_INLINE UintLanes get_ranges() const { return positions_.range; }
+  [[nodiscard]] HWY_INLINE RangeDecoder::State get_state(size_t lane) const {
+    return {positions_.range[lane], values_[lane], positions_.shifted_bits[lane],
+            positions_.raw_bits[lane]};
+  }
+  [[nodiscard]] const RangePositions& get_positions() const { return positions_; }
   [[nodiscard]] HWY_INLINE IntLanes get_total_eighths() const { return 64 * sizes_; }
   [[nodiscard]] HWY_INLINE IntLanes get_used_eighths() const {
     return positions_.get_used_eighths();
@@ -37,13 +38,11 @@ class RangeDecoders {
     return 8 * sizes_ - positions_.get_used_bits();
   }
 
-  /// Returns a value in the next symbol's interval. consume_symbol must follow.
-  HWY_INLINE IntLanes peek_symbol(IntLanes total) {
-    total_ = total;
-    step_ = positions_.divide_range(total);
-    const IntLanes nearest =
-        to_ints(to_floats(as_ints(values_)) / to_floats(as_ints(step_)) + 0.5F);
-    const IntLanes quotient = nearest + (as_ints(values_ - as_uints(nearest) * step_) >> 31);
+  /// Returns a value in the next symbol's interval.
+  [[nodiscard]] HWY_INLINE IntLanes peek_symbol(const DividedRange& division) const {
+    const auto& [total, step] = division;
+    const IntLanes nearest = to_ints(to_floats(as_ints(values_)) / to_floats(as_ints(step)) + 0.5F);
+    const IntLanes quotient = nearest + (as_ints(values_ - as_uints(nearest) * step) >> 31);
     return get_max(total - 1 - quotient, 0);
   }
 
@@ -57,9 +56,20 @@ class RangeDecoders {
   }
 
   /// Requires load_input().
-  HWY_INLINE void consume_symbol(const SymbolInterval& symbol, LaneMask active) {
-    values_ -= step_ * as_uints((total_ - symbol.low - symbol.width) & active);
-    positions_.range = active ? positions_.get_subrange(symbol, total_, step_) : positions_.range;
+  HWY_INLINE void consume_symbol(const SymbolInterval& symbol, const DividedRange& division,
+                                 LaneMask active) {
+    values_ -= division.step * as_uints((division.total - symbol.low - symbol.width) & active);
+    positions_.range = active ? positions_.get_subrange(symbol, division) : positions_.range;
+    normalize_range();
+  }
+
+  /// The same for a symbol of width 1. The new range does not wait for `value`.
+  HWY_INLINE void consume_value(IntLanes value, const DividedRange& division, LaneMask active) {
+    const auto& [total, step] = division;
+    const UintLanes above_first = step * as_uints(total - 1);
+    const UintLanes range = values_ >= above_first ? positions_.range - above_first : step;
+    positions_.range = active ? range : positions_.range;
+    values_ -= step * as_uints((total - 1 - value) & active);
     normalize_range();
   }
 
@@ -76,14 +86,16 @@ class RangeDecoders {
     return is_set;
   }
 
+  /// The total of `cumulative` is a power of 2.
   template <size_t kSize>
   HWY_INLINE IntLanes read_symbol(const std::array<uint8_t, kSize>& cumulative, LaneMask active,
                                   int inactive_symbol) {
-    const IntLanes value = peek_symbol(broadcast_int(cumulative.back()));
+    const DividedRange division = positions_.divide_range_by_power_of_2(cumulative.back());
+    const IntLanes value = peek_symbol(division);
     IntLanes symbol{};
     for (size_t i = 1; i < kSize; ++i) symbol += (value >= int{cumulative[i]}) & 1;
     load_input();
-    consume_symbol(get_symbol_interval(symbol, cumulative), active);
+    consume_symbol(get_symbol_interval(symbol, cumulative), division, active);
     return active ? symbol : inactive_symbol;
   }
 
@@ -101,8 +113,9 @@ class RangeDecoders {
   }
 
  private:
-  static constexpr int kPaddingBytes = 4;
-  static constexpr int kLaneStride = kMaxPayloadBytes + 2 * kPaddingBytes;
+  static constexpr int kPaddingBytes = OpenedFrame::kPaddingBytes;
+  static constexpr int kLaneStride = sizeof(OpenedFrame::reversed_bytes);
+  static constexpr int kCopiedBytes = 64;
 
   [[nodiscard]] HWY_INLINE IntLanes load_words(IntLanes offsets_from_end) const {
     return gather_words(&reversed_bytes_[kPaddingBytes],
@@ -124,10 +137,8 @@ class RangeDecoders {
   IntLanes input_end_{};
   IntLanes raw_word_{};
   IntLanes sizes_{};
-  IntLanes total_{};
-  UintLanes step_{};
-  /// Each payload in reverse between zeros. Little-endian words then serve both of its ends.
-  std::array<uint8_t, kLanes * kLaneStride> reversed_bytes_;
+  /// Those of each OpenedFrame.
+  alignas(64) std::array<uint8_t, kLanes * kLaneStride> reversed_bytes_;
 };
 
 }  // namespace cuckoo::celt::HWY_NAMESPACE

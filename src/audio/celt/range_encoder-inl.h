@@ -36,18 +36,19 @@ class RangeEncoders {
   }
 
   /// store_output() must follow.
-  HWY_INLINE void write_symbol(const SymbolInterval& symbol, IntLanes total, LaneMask active) {
-    const UintLanes step = positions_.divide_range(total);
-    low_ += (positions_.range - step * as_uints(total - symbol.low)) &
+  HWY_INLINE void write_symbol(const SymbolInterval& symbol, const DividedRange& division,
+                               LaneMask active) {
+    low_ += (positions_.range - division.step * as_uints(division.total - symbol.low)) &
             as_uints(active & (symbol.low != 0));
-    positions_.range = active ? positions_.get_subrange(symbol, total, step) : positions_.range;
+    positions_.range = active ? positions_.get_subrange(symbol, division) : positions_.range;
     normalize_range();
   }
 
+  /// The total of `cumulative` is a power of 2.
   template <size_t kSize>
   HWY_INLINE void write_symbol(IntLanes symbol, const std::array<uint8_t, kSize>& cumulative) {
-    write_symbol(get_symbol_interval(symbol, cumulative), broadcast_int(cumulative.back()),
-                 kAllLanes);
+    write_symbol(get_symbol_interval(symbol, cumulative),
+                 positions_.divide_range_by_power_of_2(cumulative.back()), kAllLanes);
     store_output();
   }
 

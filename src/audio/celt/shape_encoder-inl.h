@@ -17,7 +17,9 @@ namespace cuckoo::celt::HWY_NAMESPACE {
 
 // Each codebook depends on the bits used before it, which depend slightly on the earlier codewords.
 // That would serialize the searches. The encoder therefore traverses the shapes twice: it plans
-// them with placeholder codewords, searches across the whole batch, and then writes them.
+// them with placeholder codewords, searches across the whole batch, and then writes them. The
+// second traversal uses the plan's symbols behind a branch that verifies them, so that its range
+// coder does not wait for the budgets.
 
 /// The sums of squared bins of a band's partitions. Element 1 is the band, and the lower and upper
 /// halves of element i are 2i and 2i + 1.
@@ -39,7 +41,7 @@ HWY_INLINE FloatLanes compute_split_angle(FloatLanes lower_power, FloatLanes upp
 
 /// What the encoder needs to know about the spectra of kLanes frames.
 struct AnalyzedSpectra {
-  /// VectorKeys with only the frame index.
+  /// From BatchBins::get_frame_key().
   IntLanes frame_keys;
   /// The sums of squared bins.
   PerBand<FloatLanes> powers;
@@ -64,30 +66,50 @@ struct AnalyzedSpectra {
 
   /// Returns the VectorKey of a codeword, or 0 in lanes without one.
   [[nodiscard]] HWY_INLINE IntLanes get_key(const Partition& partition, Codebook codebook) const {
-    return (partition.key | frame_keys | codebook.get_pulse_count()) &
+    return (partition.key + frame_keys + codebook.get_pulse_count()) &
            (codebook.get_pulse_count() > 0);
   }
 };
 
-/// The codewords of each leaf of a traversal.
+/// The split angles and codewords of a traversal.
 struct ShapePlan {
   struct Round {
     /// A VectorKey, or 0 in lanes without a codeword, and the byte offset of each lane of `indices`
     /// from the batch's first plan.
     std::array<IntLanes, 2> fields;
     std::array<uint32_t, kLanes> indices;
+    Codebook codebook;
+  };
+  /// `key` and step_count determine the other fields.
+  struct Split {
+    IntLanes key;
+    IntLanes step_count;
+    IntLanes step;
+    IntLanes log_tangent;
   };
 
+  /// The first round and the first split stand for those that the plan lacks.
+  void clear() {
+    rounds[0] = {.codebook = {broadcast_int(kEmptyCodebook)}};
+    splits[0].key = kAllLanes;
+    splits[0].step_count = kZeroLanes;
+    round_count = split_count = 1;
+    slot_rounds = slot_splits = {};
+  }
+
   int round_count;
-  /// The index of each slot's round. It is 0 for a slot without one.
+  int split_count;
+  /// The index of each slot's round, and of the split with that TreeNode::get_split_slot().
   std::array<uint16_t, kSlotCount> slot_rounds;
-  std::array<Round, kSlotCount> rounds;
+  std::array<uint16_t, kSlotCount> slot_splits;
+  std::array<Round, 1 + kSlotCount> rounds;
+  std::array<Split, kSlotCount> splits;
 };
 
 /// The Processor of VectorQueues that searches for the planned codewords of a batch.
 struct PlanSearcher {
   const Tables& tables;
-  const float* const* frame_bins;
+  BatchBins<const float> bins;
   /// One for every kLanes frames.
   ShapePlan* plans;
 
@@ -97,9 +119,9 @@ struct PlanSearcher {
     IntLanes indices[kMaxGroupCount];
     int group = 0;
     for (; (group + 1) * kLanes < vector_count; group += 2)
-      search_codewords<2>(tables, frame_bins, dimension, keys + group, indices + group);
+      search_codewords<2>(tables, bins.base, dimension, keys + group, indices + group);
     if (group * kLanes < vector_count)
-      search_codewords<1>(tables, frame_bins, dimension, keys + group, indices + group);
+      search_codewords<1>(tables, bins.base, dimension, keys + group, indices + group);
     const auto* results = reinterpret_cast<const uint32_t*>(indices);
     const auto* offsets = reinterpret_cast<const uint32_t*>(result_offsets);
     for (int i = 0; i < vector_count; ++i)
@@ -121,22 +143,45 @@ struct ShapePlanner {
     return positions.get_used_eighths();
   }
 
-  HWY_INLINE IntLanes code_angle(const TreeNode& node, const Partition& partition,
-                                 IntLanes step_count, LaneMask active) {
-    const IntLanes step = spectra.quantize_angle(node, partition, step_count);
-    skip_symbol(get_triangular_interval(step, step_count).width, get_triangular_total(step_count),
-                active);
-    return step;
+  HWY_INLINE void start_angle(const TreeNode& node, const Partition& partition,
+                              SplitSymbol& split) {
+    split.step = spectra.quantize_angle(node, partition, split.step_count);
+    plan.slot_splits[node.get_split_slot()] = plan.split_count;
   }
 
-  HWY_INLINE void code_vector(int slot, const Partition& partition, Codebook codebook) {
+  HWY_INLINE void select_angle(const Partition& partition, SplitSymbol& split) {
+    ShapePlan::Split& planned = plan.splits[plan.split_count];
+    planned.key = partition.key;
+    planned.step_count = split.step_count;
+    planned.step = split.step;
+  }
+
+  HWY_INLINE void finish_angle(const Partition&, SplitSymbol& split) {
+    skip_symbol(get_triangular_interval(split.step, split.step_count).width,
+                get_triangular_total(split.step_count), split.active);
+  }
+
+  HWY_INLINE SplitAngle get_split_angle(const SplitSymbol& split) {
+    const SplitAngle angle = dequantize_angle(split.step, split.step_count);
+    plan.splits[plan.split_count++].log_tangent = angle.log_tangent;
+    return angle;
+  }
+
+  HWY_INLINE void start_vector(int, const Partition&, Codebook codebook) {
+    skip_symbol(broadcast_int(1), codebook.get_symbol_count(), codebook.get_pulse_count() > 0);
+  }
+
+  HWY_INLINE void code_vector(Codebook codebook) {
+    positions.raw_bits += codebook.get_raw_bit_count();
+  }
+
+  HWY_INLINE void finish_vector(int slot, const Partition& partition, Codebook codebook) {
     ShapePlan::Round& round = plan.rounds[plan.round_count];
     const auto offset = static_cast<int>(reinterpret_cast<const char*>(&round.indices) -
                                          reinterpret_cast<const char*>(first_plan));
     round.fields = {spectra.get_key(partition, codebook), offset + 4 * get_lane_indices()};
+    round.codebook = codebook;
     plan.slot_rounds[slot] = plan.round_count++;
-    skip_symbol(broadcast_int(1), codebook.get_symbol_count(), codebook.get_pulse_count() > 0);
-    positions.raw_bits += codebook.get_raw_bit_count();
   }
 
   HWY_INLINE void skip_symbol(IntLanes width, IntLanes total, LaneMask active) {
@@ -157,6 +202,11 @@ struct ShapeWriter {
   RangeEncoders& encoders;
   /// At most this many bits of the encoders' output are not stored.
   int buffered_bit_count = 0;
+  /// Of the current symbol.
+  DividedRange division{};
+  ShapePlan::Split planned_split{};
+  Codebook planned_codebook{};
+  UintLanes indices{};
 
   [[nodiscard]] HWY_INLINE IntLanes get_used_eighths() const {
     return encoders.get_positions().get_used_eighths();
@@ -170,29 +220,57 @@ struct ShapeWriter {
     }
   }
 
-  HWY_INLINE IntLanes code_angle(const TreeNode& node, const Partition& partition,
-                                 IntLanes step_count, LaneMask active) {
-    reserve_output(kMaxAngleBits);
-    const IntLanes step = spectra.quantize_angle(node, partition, step_count);
-    encoders.write_symbol(get_triangular_interval(step, step_count),
-                          get_triangular_total(step_count), active);
-    return step;
+  HWY_INLINE void start_angle(const TreeNode& node, const Partition& partition,
+                              SplitSymbol& split) {
+    auto& [key, step_count, step, log_tangent] = planned_split;
+    const ShapePlan::Split& planned = plan.splits[plan.slot_splits[node.get_split_slot()]];
+    step_count = planned.step_count;
+    step = planned.step;
+    log_tangent = planned.log_tangent;
+    const IntLanes differences = (partition.key ^ planned.key) | (split.step_count ^ step_count);
+    if (is_any_set((split.active & differences) != 0)) [[unlikely]] {
+      step_count = split.step_count;
+      step = spectra.quantize_angle(node, partition, step_count);
+      log_tangent = dequantize_angle(step, step_count).log_tangent;
+    }
+    division = encoders.get_positions().divide_range(get_triangular_total(step_count));
   }
 
-  HWY_INLINE void code_vector(int slot, const Partition& partition, Codebook codebook) {
-    reserve_output(kMaxCodewordBits);
+  HWY_INLINE void select_angle(const Partition&, SplitSymbol& split) {
+    split.step = planned_split.step;
+    reserve_output(kMaxAngleBits);
+  }
+
+  HWY_INLINE void finish_angle(const Partition&, SplitSymbol& split) {
+    encoders.write_symbol(get_triangular_interval(split.step, planned_split.step_count), division,
+                          split.active);
+  }
+
+  [[nodiscard]] HWY_INLINE SplitAngle get_split_angle(const SplitSymbol&) const {
+    return {kZeroLanes, kZeroLanes, planned_split.log_tangent};
+  }
+
+  HWY_INLINE void start_vector(int slot, const Partition& partition, Codebook codebook) {
     const IntLanes key = spectra.get_key(partition, codebook);
-    const LaneMask has_pulses = codebook.get_pulse_count() > 0;
     const ShapePlan::Round& round = plan.rounds[plan.slot_rounds[slot]];
-    UintLanes indices = __builtin_bit_cast(UintLanes, round.indices);
-    if (const LaneMask differs = has_pulses & (key != round.fields[0]); is_any_set(differs))
-        [[unlikely]] {
+    indices = __builtin_bit_cast(UintLanes, round.indices);
+    planned_codebook = round.codebook;
+    if (const LaneMask differs = key != round.fields[0]; is_any_set(differs)) [[unlikely]] {
+      planned_codebook = codebook;
       indices = differs ? as_uints(search_unplanned_codewords(searcher, key & differs)) : indices;
     }
-    const IntLanes raw_bit_count = codebook.get_raw_bit_count();
-    encoders.write_symbol({as_ints(indices >> as_uints(raw_bit_count)), broadcast_int(1)},
-                          codebook.get_symbol_count(), has_pulses);
-    encoders.write_raw_bits(as_ints(indices), raw_bit_count);
+    division = encoders.get_positions().divide_range(planned_codebook.get_symbol_count());
+  }
+
+  HWY_INLINE void code_vector(Codebook) {
+    reserve_output(kMaxCodewordBits);
+    const IntLanes symbol = as_ints(indices >> as_uints(planned_codebook.get_raw_bit_count()));
+    encoders.write_symbol({symbol, broadcast_int(1)}, division,
+                          planned_codebook.get_pulse_count() > 0);
+  }
+
+  HWY_INLINE void finish_vector(int, const Partition&, Codebook) {
+    encoders.write_raw_bits(as_ints(indices), planned_codebook.get_raw_bit_count());
   }
 
   /// Returns the codeword of each lane of `keys` that is not 0.
@@ -205,7 +283,7 @@ struct ShapeWriter {
       const LaneMask is_searched = (dimension_indices == dimension_index) & (keys != 0);
       const IntLanes searched_keys = keys & is_searched;
       IntLanes results;
-      search_codewords<1>(searcher.tables, searcher.frame_bins,
+      search_codewords<1>(searcher.tables, searcher.bins.base,
                           searcher.tables.dimensions[dimension_index], &searched_keys, &results);
       indices |= results & is_searched;
       keys &= ~is_searched;

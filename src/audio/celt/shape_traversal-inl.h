@@ -16,7 +16,7 @@ namespace cuckoo::celt::HWY_NAMESPACE {
 struct Partition {
   /// The lanes that have this partition.
   LaneMask active;
-  /// A VectorKey without a frame index and a pulse count.
+  /// A VectorKey within the frame, without a pulse count.
   IntLanes key;
   IntLanes budget_eighths;
   /// The number of time blocks that the partition spans. Only a decoder tracks it.
@@ -53,6 +53,17 @@ struct TreeNode {
   /// Identifies the leftmost leaf below the node, among the kSlotCount leaves of full trees.
   int slot;
   const PartitionLevel* level;
+
+  /// The slot of the right child, which identifies the node's split.
+  [[nodiscard]] int get_split_slot() const { return slot + (kSlotsPerBand / 2 >> depth); }
+};
+
+/// The coded form of a SplitAngle.
+struct SplitSymbol {
+  /// The lanes that split the node.
+  LaneMask active;
+  IntLanes step_count;
+  IntLanes step;
 };
 
 /// Visits the split angles and codewords of kLanes frames in bitstream order and tracks their
@@ -61,10 +72,15 @@ struct TreeNode {
 /// node codes its codeword at the next leaf. `Coder` reads, writes or plans symbols:
 ///   static constexpr bool kIsDecoder;
 ///   IntLanes get_used_eighths();
-///   // Returns the angle's step.
-///   IntLanes code_angle(const TreeNode&, const Partition&, IntLanes step_count, LaneMask active);
-///   // A codebook without pulses has no symbol.
-///   void code_vector(int slot, const Partition&, Codebook);
+///   // The phases of a split, in which the coder sets SplitSymbol::step.
+///   void start_angle(const TreeNode&, const Partition&, SplitSymbol&);
+///   void select_angle(const Partition&, SplitSymbol&);
+///   void finish_angle(const Partition&, SplitSymbol&);
+///   SplitAngle get_split_angle(const SplitSymbol&);  // An encoder needs only log_tangent.
+///   // The phases of a codeword. A codebook without pulses has no symbol.
+///   void start_vector(int slot, const Partition&, Codebook);
+///   void code_vector(Codebook);
+///   void finish_vector(int slot, const Partition&, Codebook);
 template <typename Coder>
 class ShapeTraversal {
  public:
@@ -81,7 +97,7 @@ class ShapeTraversal {
         scheduled_eighths_(used_eighths_ + allocation.excess_eighths) {}
 
   /// Each step is one long dependency chain, so a second traversal runs in the latency of the
-  /// first.
+  /// first. The phases are short, because a CPU's scheduler holds few instructions.
   template <typename... Traversals>
   static HWY_INLINE void code_bands(const Tables& tables, Traversals&&... traversals) {
     for (int band = 0; is_any_set(((traversals.band_count_ > band) | ...)); ++band) {
@@ -90,15 +106,18 @@ class ShapeTraversal {
       while (true) {
         for (; is_any_set((traversals.find_splits(node) | ...)); ++node.depth, ++node.level) {
           (traversals.select_step_count(node), ...);
-          (traversals.code_angle(node), ...);
-          ((traversals.angle_ = dequantize_angle(traversals.step_, traversals.step_count_)), ...);
+          (traversals.coder_.start_angle(node, traversals.current_, traversals.split_), ...);
+          (traversals.coder_.select_angle(traversals.current_, traversals.split_), ...);
+          (traversals.coder_.finish_angle(traversals.current_, traversals.split_), ...);
+          ((traversals.angle_ = traversals.coder_.get_split_angle(traversals.split_)), ...);
           (traversals.split_partition(node), ...);
         }
         (traversals.select_codebook(tables), ...);
         if (is_any_set((traversals.find_unaffordable_codebooks() | ...))) [[unlikely]]
           (traversals.limit_codebook(tables), ...);
-        (traversals.code_partition(node), ...);
-        ((traversals.used_eighths_ = traversals.coder_.get_used_eighths()), ...);
+        (traversals.coder_.start_vector(node.slot, traversals.current_, traversals.codebook_), ...);
+        (traversals.coder_.code_vector(traversals.codebook_), ...);
+        (traversals.finish_partition(node), ...);
 
         node.slot += kSlotsPerBand >> node.depth;
         if (node.slot % kSlotsPerBand == 0) break;
@@ -126,7 +145,7 @@ class ShapeTraversal {
         to_ints(to_floats(scheduled_eighths_ - used_eighths_) * (1.000001F / to_floats(divisor)));
     const IntLanes available = total_eighths_ - used_eighths_;
 
-    is_split_ = current_.active = band_count_ > node.band;
+    split_.active = current_.active = band_count_ > node.band;
     current_.key =
         broadcast_int(Key::pack_fields(kBandStart[node.band], node.level->dimension_index, 0));
     current_.budget_eighths = get_max(get_min(allocated + share, get_min(available, 16383)), 0);
@@ -139,16 +158,12 @@ class ShapeTraversal {
   }
 
   HWY_INLINE LaneMask find_splits(const TreeNode& node) {
-    return is_split_ &= current_.budget_eighths > node.level->max_unsplit_eighths;
+    return split_.active &= current_.budget_eighths > node.level->max_unsplit_eighths;
   }
 
   HWY_INLINE void select_step_count(const TreeNode& node) {
     const IntLanes share = divide_by_reciprocal(current_.budget_eighths, node.level->share_factor);
-    step_count_ = compute_step_count(share + node.level->angle_offset_eighths);
-  }
-
-  HWY_INLINE void code_angle(const TreeNode& node) {
-    step_ = coder_.code_angle(node, current_, step_count_, is_split_);
+    split_.step_count = compute_step_count(share + node.level->angle_offset_eighths);
   }
 
   /// How much more budget the upper half gets than the lower one.
@@ -173,7 +188,7 @@ class ShapeTraversal {
     const IntLanes budget = current_.budget_eighths - angle_cost;
     const IntLanes lower_budget =
         get_min(get_max(budget - compute_budget_difference(node), 0) >> 1, budget);
-    const IntLanes second_budget = get_min(lower_budget, budget - lower_budget) & is_split_;
+    const IntLanes second_budget = get_min(lower_budget, budget - lower_budget) & split_.active;
     const LaneMask is_upper_first = budget - lower_budget > lower_budget;
     current_.budget_eighths = budget - second_budget;
 
@@ -182,21 +197,21 @@ class ShapeTraversal {
                           Key::pack_fields(0, node.level->dimension_index, 0);
     const IntLanes first_key = (is_upper_first & half_key) + level_key;
     auto& [second, threshold] = deferred_halves_[node.depth];
-    second.active = is_split_;
-    second.key = (current_.key + (~is_upper_first & half_key) + level_key) & is_split_;
+    second.active = split_.active;
+    second.key = (current_.key + (~is_upper_first & half_key) + level_key) & split_.active;
     second.budget_eighths = second_budget;
-    current_.key += first_key & is_split_;
+    current_.key += first_key & split_.active;
     // A half with a gain of 0 inherits nothing.
-    threshold = remaining_eighths_ -
-                ((current_.budget_eighths - 24) & ~((step_ == 0) | (step_ == step_count_)));
+    threshold = remaining_eighths_ - ((current_.budget_eighths - 24) &
+                                      ~((split_.step == 0) | (split_.step == split_.step_count)));
     if constexpr (Coder::kIsDecoder) {
       second.block_count = get_max(current_.block_count >> 1, 1);
-      current_.block_count = is_split_ < 0 ? second.block_count : current_.block_count;
+      current_.block_count = split_.active < 0 ? second.block_count : current_.block_count;
       const FloatLanes lower_gain = current_.gain * 0x1p-15F * to_floats(angle_.cosine_q15);
       const FloatLanes upper_gain = current_.gain * 0x1p-15F * to_floats(angle_.sine_q15);
       second.gain = is_upper_first < 0 ? lower_gain : upper_gain;
       current_.gain =
-          is_split_ < 0 ? (is_upper_first < 0 ? upper_gain : lower_gain) : current_.gain;
+          split_.active < 0 ? (is_upper_first < 0 ? upper_gain : lower_gain) : current_.gain;
     }
   }
 
@@ -204,7 +219,8 @@ class ShapeTraversal {
   [[nodiscard]] HWY_INLINE Codebook look_up_codebook(const Tables::CodebookRow* rows,
                                                      IntLanes eighths) const {
     const IntLanes row = VectorKey<IntLanes>{current_.key}.get_dimension_index();
-    return {gather_words(rows, row * static_cast<int>(sizeof(Tables::CodebookRow)) + 4 * eighths)};
+    return {gather_words(
+        rows, multiply_shorts(row, static_cast<int>(sizeof(Tables::CodebookRow))) + 4 * eighths)};
   }
 
   /// Selects the codebook nearest to the current partition's budget.
@@ -225,14 +241,15 @@ class ShapeTraversal {
     codebook_.bits = is_unaffordable ? affordable.bits : codebook_.bits;
   }
 
-  HWY_INLINE void code_partition(const TreeNode& node) {
+  HWY_INLINE void finish_partition(const TreeNode& node) {
+    coder_.finish_vector(node.slot, current_, codebook_);
     remaining_eighths_ -= codebook_.get_cost_eighths();
-    coder_.code_vector(node.slot, current_, codebook_);
+    used_eighths_ = coder_.get_used_eighths();
   }
 
   HWY_INLINE void resume_second_half(const TreeNode& node) {
     const auto& [second, threshold] = deferred_halves_[node.depth - 1];
-    is_split_ = current_.active = second.active;
+    split_.active = current_.active = second.active;
     current_.key = second.key;
     current_.budget_eighths = second.budget_eighths + get_max(remaining_eighths_ - threshold, 0);
     if constexpr (Coder::kIsDecoder) {
@@ -253,10 +270,7 @@ class ShapeTraversal {
   IntLanes scheduled_eighths_;
   IntLanes remaining_eighths_;
   Partition current_;
-  /// The lanes that split the current node, and their angle.
-  LaneMask is_split_;
-  IntLanes step_count_;
-  IntLanes step_;
+  SplitSymbol split_;
   SplitAngle angle_;
   Codebook codebook_;
   /// By the depth of their parent.

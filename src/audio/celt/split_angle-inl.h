@@ -25,13 +25,13 @@ HWY_INLINE IntLanes compute_step_count(IntLanes resolution_eighths) {
 /// Halves in frequency have an angle with a triangular distribution.
 HWY_INLINE IntLanes get_triangular_total(IntLanes step_count) {
   const IntLanes peak_width = (step_count >> 1) + 1;
-  return peak_width * peak_width;
+  return multiply_shorts(peak_width, peak_width);
 }
 
 HWY_INLINE SymbolInterval get_triangular_interval(IntLanes step, IntLanes step_count) {
   const IntLanes distance = get_min(step, step_count - step);
   const IntLanes width = distance + 1;
-  const IntLanes outside = width * distance >> 1;
+  const IntLanes outside = multiply_shorts(width, distance) >> 1;
   return {distance == step ? outside : get_triangular_total(step_count) - width - outside, width};
 }
 

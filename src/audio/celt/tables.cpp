@@ -45,6 +45,20 @@ EnergyDistribution build_energy_distribution(const LaplaceParameters& parameters
   return distribution;
 }
 
+EnergyDistributions build_energy_distributions(int band) {
+  constexpr int kSymbolCount = EnergyDistributions::kTreeSymbolCount;
+  EnergyDistributions distributions{.rows = {build_energy_distribution(kInterParameters[band]),
+                                             build_energy_distribution(kIntraParameters[band])}};
+  size_t node = 2;
+  for (int step = kSymbolCount / 2; step > 0; step /= 2) {
+    for (const EnergyDistribution& row : distributions.rows) {
+      for (int symbol = step; symbol < kSymbolCount; symbol += 2 * step)
+        distributions.search_tree[node++] = row.cumulative[symbol] - 1;
+    }
+  }
+  return distributions;
+}
+
 /// [n][k] is U(n, k); see CountRow.
 using CountMatrix = std::vector<std::array<uint32_t, 2 * kMaxPulseCount + 1>>;
 
@@ -94,8 +108,7 @@ void fill_codebooks(Tables& tables, const CountMatrix& count_matrix, size_t dime
   const auto& counts = count_matrix[dimension];
   Tables::CodebookRow& nearest = tables.nearest_codebooks[dimension_index];
   Tables::CodebookRow& affordable = tables.affordable_codebooks[dimension_index];
-  // Without pulses there is no symbol. A count of 2 keeps the unused division valid.
-  nearest.fill(2 << kCodebookSymbolsShift);
+  nearest.fill(kEmptyCodebook);
   affordable = nearest;
   int previous_cost = 0;
 
@@ -165,8 +178,7 @@ Tables::Tables() {
     // A coefficient is the amplitude of a cosine, whose RMS is 2^-0.5 of that.
     log_level_offsets[band] = kEnergyOffset[band] + std::log2(center_gain) - 0.5F;
 
-    inter_energy[band] = build_energy_distribution(kInterParameters[band]);
-    intra_energy[band] = build_energy_distribution(kIntraParameters[band]);
+    energy_distributions[band] = build_energy_distributions(band);
   }
   std::mt19937 random(1);
   for (float& value : noise) value = random() % 2 == 0 ? 1 : -1;

@@ -11,11 +11,23 @@ namespace cuckoo::celt {
 /// The Laplace distribution of one band's coarse energy residual (section 4.3.2.1). Symbols 0, 1,
 /// 2, 3, ... stand for residuals 0, -1, 1, -2, ...
 struct EnergyDistribution {
-  static constexpr uint32_t kTotal = 1U << 15;
+  static constexpr int kLogTotal = 15;
+  static constexpr uint32_t kTotal = 1U << kLogTotal;
   /// The last symbol stands for all residuals beyond 276 dB, which no signal produces.
   static constexpr int kSymbolCount = 94;
 
   std::array<uint16_t, kSymbolCount + 1> cumulative;
+};
+
+/// One band's distributions.
+struct alignas(64) EnergyDistributions {
+  static constexpr int kTreeSymbolCount = 16;
+
+  /// cumulative[symbol] - 1 for the symbols below kTreeSymbolCount, as a binary search tree in
+  /// breadth-first order. Its root is element 1, which stands for the choice of a row.
+  std::array<uint32_t, 2 * kTreeSymbolCount> search_tree;
+  /// With inter-frame prediction, and without.
+  std::array<EnergyDistribution, 2> rows;
 };
 
 inline constexpr int kMaxPulseCount = 128;
@@ -30,6 +42,9 @@ inline constexpr int kMaxCostEighths = 256;
 inline constexpr int kCodebookCostShift = 8;
 inline constexpr int kCodebookRawBitsShift = 17;
 inline constexpr int kCodebookSymbolsShift = 22;
+
+/// Without pulses there is no symbol. A count of 2 keeps the unused division valid.
+inline constexpr int kEmptyCodebook = 2 << kCodebookSymbolsShift;
 
 inline constexpr uint32_t kSignBit = 1U << 31;
 
@@ -79,8 +94,7 @@ struct Tables {
   std::array<CodebookRow, kDimensionCount> affordable_codebooks{};
   /// By band and by the number of halvings.
   PerBand<std::array<PartitionLevel, kMaxSplitDepth + 1>> levels{};
-  PerBand<EnergyDistribution> inter_energy{};
-  PerBand<EnergyDistribution> intra_energy{};
+  PerBand<EnergyDistributions> energy_distributions{};
   /// The magnitude response of the de-emphasis filter.
   Spectrum deemphasis_gains{};
   /// The weights of a frame's own post-filter and of the previous frame's, from the start of the

@@ -4,6 +4,9 @@
 #include <cmath>
 #include <numbers>
 
+#include "audio/celt/mdct.h"
+#include "audio/celt/tables.h"
+
 #undef HWY_TARGET_INCLUDE
 #define HWY_TARGET_INCLUDE "audio/celt/vector_math.cpp"
 #include <hwy/foreach_target.h>
@@ -136,27 +139,43 @@ float find_output_peak(FoldedSamples samples) {
   return hn::GetLane(hn::MaxOfLanes(kFloats, peak));
 }
 
-/// `exponent` is within +-126. The relative error is under 3e-7.
-HWY_INLINE FloatLanes compute_power_of_2(FloatLanes exponent) {
-  const IntLanes whole = to_ints(exponent + 127.5F);
-  const FloatLanes fraction = (exponent - to_floats(whole - 127)) * std::numbers::ln2_v<float>;
-  FloatLanes series = FloatLanes{} + 1.0F / 720;
-  for (const float factorial : {120.0F, 24.0F, 6.0F, 2.0F, 1.0F, 1.0F})
-    series = series * fraction + 1 / factorial;
-  return series * as_floats(whole << 23);
+/// De-emphasis is 1 / (1 - a / z), which equals (1 - a z) / |1 - a / z|^2. That denominator has no
+/// phase, so it scales the bins, and only two taps remain for the samples.
+float find_spectrum_peak(const Spectrum& spectrum) {
+  const Spectrum& gains = get_tables().deemphasis_gains;
+  Spectrum filtered;
+#pragma GCC unroll 5
+  for (int bin = 0; bin < kBinCount; bin += kLanes) {
+    const FloatLanes gain = load_floats(&gains.bins[bin]);
+    store_floats(load_floats(&spectrum.bins[bin]) * gain * gain, &filtered.bins[bin]);
+  }
+  alignas(64) std::array<float, kFrameSamples> samples;
+  transform_to_samples(filtered, samples.data());
+  FloatLanes peaks[4]{};  // Independent maxima hide their latency.
+  for (int i = kDeemphasisWarmupSamples; i < kFrameSamples - kDeemphasisWarmupSamples;) {
+    for (FloatLanes& peak : peaks) {
+      peak = get_max(peak, get_magnitude(load_floats(&samples[i]) -
+                                         kPreemphasis * load_floats(&samples[i + 1])));
+      i += kLanes;
+    }
+  }
+  const FloatLanes peak = get_max(get_max(peaks[0], peaks[1]), get_max(peaks[2], peaks[3]));
+  return hn::GetLane(hn::MaxOfLanes(kFloats, to_highway(peak)));
 }
 
-PerBand<float> compute_band_norms(const PerBand<float>& energies) {
-  PerBand<float> norms;
-#pragma GCC unroll 3
-  for (int first = 0; first < kBandCount; first += kLanes) {
-    const int band = std::min(first, kBandCount - kLanes);
-    // The limits keep squares of coefficients finite and normal.
-    const FloatLanes exponent = get_min(
-        get_max(load_floats(&energies[band]) + load_floats(&kEnergyOffset[band]), -40.0F), 17.0F);
-    store_floats(compute_power_of_2(exponent), &norms[band]);
+void average_band_powers(const PerBand<float>& energies, float weight, PerBand<float>& means) {
+  // The last vector may overlap the one before it, so all loads precede the stores.
+  constexpr int kVectorCount = (kBandCount + kLanes - 1) / kLanes;
+  FloatLanes results[kVectorCount];
+  for (int i = 0; i < kVectorCount; ++i) {
+    const int band = std::min(i * kLanes, kBandCount - kLanes);
+    const FloatLanes norm =
+        compute_band_norm(load_floats(&energies[band]) + load_floats(&kEnergyOffset[band]));
+    const FloatLanes mean = load_floats(&means[band]);
+    results[i] = mean + weight * (norm * norm - mean);
   }
-  return norms;
+  for (int i = 0; i < kVectorCount; ++i)
+    store_floats(results[i], &means[std::min(i * kLanes, kBandCount - kLanes)]);
 }
 
 void scale_bands(const PerBand<float>& gains, Spectrum& spectrum) {
@@ -211,6 +230,11 @@ float find_output_peak(FoldedSamples samples) {
   return HWY_DYNAMIC_DISPATCH(find_output_peak)(samples);
 }
 
+HWY_EXPORT(find_spectrum_peak);
+float find_output_peak(const Spectrum& spectrum) {
+  return HWY_DYNAMIC_DISPATCH(find_spectrum_peak)(spectrum);
+}
+
 HWY_EXPORT(sum_weighted_magnitudes);
 float sum_weighted_magnitudes(const Spectrum& spectrum, const Spectrum& weights) {
   return HWY_DYNAMIC_DISPATCH(sum_weighted_magnitudes)(spectrum, weights);
@@ -224,9 +248,9 @@ float sum_squares(std::span<const float> samples) {
 HWY_EXPORT(apply_deemphasis);
 void apply_deemphasis(std::span<float> samples) { HWY_DYNAMIC_DISPATCH(apply_deemphasis)(samples); }
 
-HWY_EXPORT(compute_band_norms);
-PerBand<float> compute_band_norms(const PerBand<float>& energies) {
-  return HWY_DYNAMIC_DISPATCH(compute_band_norms)(energies);
+HWY_EXPORT(average_band_powers);
+void average_band_powers(const PerBand<float>& energies, float weight, PerBand<float>& means) {
+  HWY_DYNAMIC_DISPATCH(average_band_powers)(energies, weight, means);
 }
 
 HWY_EXPORT(scale_bands);

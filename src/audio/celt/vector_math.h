@@ -37,9 +37,11 @@ void apply_deemphasis(std::span<float> samples);
 /// The largest magnitude of `samples` after de-emphasis. It leaves out
 /// kDeemphasisWarmupSamples at each end, where the adjacent frames contribute much.
 float find_output_peak(FoldedSamples samples);
+/// The same for the samples of `spectrum`.
+float find_output_peak(const Spectrum& spectrum);
 
-/// The L2 norm that each band's energy stands for.
-PerBand<float> compute_band_norms(const PerBand<float>& energies);
+/// Moves `means` by `weight` of the way to the sums of squared bins that `energies` stand for.
+void average_band_powers(const PerBand<float>& energies, float weight, PerBand<float>& means);
 void scale_bands(const PerBand<float>& gains, Spectrum& spectrum);
 /// Each band's sum of squared bins.
 PerBand<float> measure_band_powers(const Spectrum& spectrum);

@@ -7,6 +7,7 @@
 
 #include "audio/celt/shuffle-inl.h"
 #include "audio/celt/tables.h"
+#include "base/check.h"
 
 HWY_BEFORE_NAMESPACE();
 namespace cuckoo::celt::HWY_NAMESPACE {
@@ -16,16 +17,33 @@ template <typename Bits>
 struct VectorKey {
   Bits bits;
 
-  /// frame_index is below 256. The fields of two keys can be combined with |.
-  static HWY_INLINE Bits pack_frame_index(Bits frame_index) { return frame_index << 23; }
+  /// The fields of two keys can be combined with +.
   static HWY_INLINE Bits pack_fields(Bits first_bin, Bits dimension_index, Bits pulse_count) {
     return first_bin << 13 | dimension_index << 8 | pulse_count;
   }
-  [[nodiscard]] HWY_INLINE Bits get_frame_index() const { return bits >> 23; }
-  [[nodiscard]] HWY_INLINE Bits get_first_bin() const { return bits >> 13 & 0x3FF; }
+  /// In a complete key, it counts from BatchBins::base.
+  [[nodiscard]] HWY_INLINE Bits get_first_bin() const { return bits >> 13; }
   /// An index into Tables::dimensions.
   [[nodiscard]] HWY_INLINE Bits get_dimension_index() const { return bits >> 8 & 0x1F; }
   [[nodiscard]] HWY_INLINE Bits get_pulse_count() const { return bits & 0xFF; }
+};
+
+/// Addresses the spectra of a batch by their distance from the lowest one, which fits in a key.
+template <typename Bin>
+struct BatchBins {
+  Bin* base;
+
+  /// Each of the non-empty `jobs` has a `spectrum`.
+  explicit BatchBins(const auto& jobs) : base(jobs[0].spectrum->bins.data()) {
+    for (const auto& job : jobs) base = std::min(base, job.spectrum->bins.data());
+  }
+
+  /// Returns the VectorKey of the first bin of `spectrum`.
+  [[nodiscard]] HWY_INLINE int get_frame_key(const Spectrum& spectrum) const {
+    const uintptr_t distance = std::bit_cast<uintptr_t>(&spectrum) - std::bit_cast<uintptr_t>(base);
+    CUCKOO_CHECK(distance + sizeof spectrum <= kMaxBatchSpanBytes);
+    return VectorKey<int>::pack_fields(static_cast<int>(distance / sizeof(float)), 0, 0);
+  }
 };
 
 /// Returns the indices of the set lanes of `mask`, followed by any indices.
@@ -49,7 +67,7 @@ HWY_INLINE Ints find_set_lanes(hn::Mask<hn::RebindToSigned<FloatTag>> mask) {
 
 inline constexpr int kMaxGroupCount = 24;
 
-/// Element [f][g] has field f of the vectors from g * kLanes up. The last group is padded with 0.
+/// Element [f][g] has field f of the vectors from g * kLanes up. Spare lanes repeat the last one.
 template <int kFieldCount>
 using VectorGroups = IntLanes[kFieldCount][kMaxGroupCount];
 
@@ -75,7 +93,7 @@ class VectorQueues {
   }
 
   HWY_NOINLINE void finish_batch() {
-    std::fill_n(&dimension_masks_[round_count_], kLanes, 0);
+    hn::StoreU(hn::Zero(kInts), kInts, &dimension_masks_[round_count_]);
     for (; used_dimension_mask_ != 0; used_dimension_mask_ &= used_dimension_mask_ - 1)
       process_dimension(std::countr_zero(used_dimension_mask_));
     round_count_ = 0;
@@ -116,8 +134,10 @@ class VectorQueues {
         }
         size += static_cast<int>(hn::CountTrue(kInts, mask));
       }
-      for (IntLanes* words : groups)
-        hn::StoreU(hn::Zero(kInts), kInts, reinterpret_cast<int32_t*>(words) + size);
+      for (IntLanes* words : groups) {
+        int32_t* end = reinterpret_cast<int32_t*>(words) + size;
+        hn::StoreU(hn::Set(kInts, end[-1]), kInts, end);
+      }
       processor_.process_groups(tables_.dimensions[dimension_index], size, groups);
     }
   }

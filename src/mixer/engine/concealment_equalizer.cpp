@@ -19,10 +19,7 @@ constexpr float get_target_ratio(int band) { return band < 12 ? 0.3F : 1.25F; }
 void ConcealmentEqualizer::add_frame(const celt::PerBand<float>& energies) {
   constexpr int kTimeConstantFrames = 100;
   averaged_frame_count_ = std::min(averaged_frame_count_ + 1, kTimeConstantFrames);
-  const float weight = 1 / static_cast<float>(averaged_frame_count_);
-  const celt::PerBand<float> norms = celt::compute_band_norms(energies);
-  for (int band = 0; band < celt::kBandCount; ++band)
-    mean_powers_[band] += weight * (norms[band] * norms[band] - mean_powers_[band]);
+  celt::average_band_powers(energies, 1 / static_cast<float>(averaged_frame_count_), mean_powers_);
 }
 
 void ConcealmentEqualizer::equalize_bands(float periodicity, int lost_frame_count,

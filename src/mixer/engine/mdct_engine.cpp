@@ -15,8 +15,8 @@ namespace cuckoo::engine {
 namespace {
 
 constexpr size_t kMaxBatchMembers = celt::FrameEncoder::kMaxBatchSize;
-/// A room's members are all accessed before the first is opened.
-constexpr size_t kPrefetchDistance = kMaxSeats;
+static_assert(kMaxBatchMembers <= celt::FrameOpener::kMaxBatchSize);
+constexpr size_t kPrefetchDistance = 4;
 
 /// A single voice fitted its sender's full scale. It is limited only beyond that and its coding
 /// noise, so that its level is the same whether it is forwarded or encoded.
@@ -27,8 +27,9 @@ struct MdctChannel {
   /// The input's gain at the end of the last frame. Empty before the first, which may continue
   /// another mixer's stream.
   std::optional<float> input_gain;
-  celt::MeanPowers mean_mix_powers;
   VoiceInput input;
+  /// Last, because it is prefetched later than the rest.
+  alignas(64) celt::MeanPowers mean_mix_powers;
 };
 
 /// One member's state while its batch is mixed.
@@ -42,7 +43,7 @@ struct BatchMember {
   /// An earlier member whose output this one shares.
   const MemberJob* output_source = nullptr;
   /// The member's voice, and later its mix.
-  VoiceInput::Spectra* spectra = nullptr;
+  VoiceInput::Workspace* workspace = nullptr;
 
   [[nodiscard]] bool is_ramping() const { return start_gain != job->gain; }
   [[nodiscard]] float get_max_gain() const { return std::max(start_gain, job->gain); }
@@ -71,7 +72,10 @@ void ramp_spectrum_gain(float start_gain, float end_gain, celt::Spectrum& spectr
 class MdctEngine final : public MixEngine {
  public:
   explicit MdctEngine(size_t capacity)
-      : pool_(capacity), channels_(capacity, sizeof(MdctChannel)), fallback_decoders_(capacity) {}
+      : pool_(capacity),
+        channels_(capacity, sizeof(MdctChannel)),
+        histories_(capacity, sizeof(VoiceInput::History)),
+        fallback_decoders_(capacity) {}
 
   void set_unused_seat_count(size_t seat_count) override {
     fallback_decoders_.set_unused_seat_count(seat_count);
@@ -79,9 +83,9 @@ class MdctEngine final : public MixEngine {
 
   std::optional<ChannelId> open_channel() override {
     const std::optional<ChannelId> id = pool_.acquire_id();
-    if (id)
-      new (channels_.get_slot<MdctChannel>(*id))
-          MdctChannel{{}, {}, {}, VoiceInput(fallback_decoders_)};
+    if (!id) return id;
+    auto* history = new (histories_.get_slot<VoiceInput::History>(*id)) VoiceInput::History{};
+    new (channels_.get_slot<MdctChannel>(*id)) MdctChannel{.input{fallback_decoders_, *history}};
     return id;
   }
 
@@ -122,14 +126,16 @@ class MdctEngine final : public MixEngine {
     for (size_t i = 0; i < room.size(); ++i) {
       room[i] = {.job = &job.members[i],
                  .channel = channels_.get_slot<MdctChannel>(job.members[i].channel),
-                 .spectra = &spectra_[&room[i] - members_.data()]};
+                 .workspace = &workspaces_[&room[i] - members_.data()]};
     }
   }
 
   void mix_batch(std::span<RoomJob> jobs, std::span<const BatchRoom> rooms) {
-    for (size_t i = 0; i < kPrefetchDistance; ++i) prefetch_input(&members_[i]);
+    open_packets();
     for (size_t i = 0; i < rooms.size(); ++i) accept_inputs(jobs[i], rooms[i]);
     for (const BatchRoom room : rooms) plan_outputs(room);
+    prefetch_history(&members_[0]);
+    prefetch_history(&members_[1]);
     decoder_.finish_batch();
     for (const BatchRoom room : rooms) queue_mixes(room);
     encoder_.finish_batch();
@@ -147,21 +153,29 @@ class MdctEngine final : public MixEngine {
 
   void prefetch_input(const BatchMember* member) const {
     if (member >= batch_end_) return;
-    prefetch_object(*member->channel, sizeof(MdctChannel) - sizeof(celt::Waveform));
+    prefetch_range(member->channel, &member->channel->mean_mix_powers);
     const ByteSpan input = member->job->input;
     if (!input.empty()) prefetch_object(input[0], std::min(input.size(), kMaxPayloadBytes));
   }
 
-  void accept_inputs(RoomJob& job, BatchRoom room) const {
+  void open_packets() {
+    for (size_t i = 0; i < kPrefetchDistance; ++i) prefetch_input(&members_[i]);
+    for (const BatchMember* member = members_.data(); member != batch_end_; ++member) {
+      prefetch_input(member + kPrefetchDistance);
+      member->channel->input.queue_packet(*member->job, opener_, *member->workspace);
+    }
+    opener_.finish_batch();
+  }
+
+  static void accept_inputs(RoomJob& job, BatchRoom room) {
     job.mixed_mask = job.concealed_mask = 0;
     size_t fallback_count = 0;
     for (const BatchMember& member : room)
       fallback_count += member.channel->input.has_fallback_decoder();
     for (size_t i = 0; i < room.size(); ++i) {
-      prefetch_input(&room[i] + kPrefetchDistance);
       VoiceInput& input = room[i].channel->input;
       fallback_count -= input.has_fallback_decoder();
-      if (input.accept_input(*room[i].job, fallback_count)) {
+      if (input.accept_input(*room[i].job, fallback_count, *room[i].workspace)) {
         job.mixed_mask |= 1U << i;
       } else if (room[i].job->input_state != InputState::kAbsent) {
         job.concealed_mask |= 1U << i;
@@ -209,24 +223,22 @@ class MdctEngine final : public MixEngine {
     }
     const unsigned summed_mask = get_summed_mask(room);
     for (size_t i = 0; i < room.size(); ++i) {
-      room[i].channel->input.queue_decoding(summed_mask >> i & 1, decoder_, *room[i].spectra);
+      room[i].channel->input.queue_decoding(summed_mask >> i & 1, decoder_, *room[i].workspace);
     }
   }
 
-  void prefetch_waveform(const BatchMember* member) const {
-    if (member == batch_end_) return;
-    if (const celt::Waveform* waveform = member->channel->input.get_used_waveform())
-      prefetch_object(*waveform);
+  void prefetch_history(const BatchMember* member) const {
+    if (member < batch_end_) member->channel->input.prefetch_history(*member->workspace);
   }
 
   void queue_mixes(BatchRoom room) {
     const unsigned summed_mask = get_summed_mask(room);
     const celt::Spectrum* partial_sum = &silence_;
     for (size_t i = 0; i < room.size(); ++i) {
-      prefetch_waveform(&room[i] + 1);
-      room[i].channel->input.finish_frame(*room[i].spectra);
+      prefetch_history(&room[i] + 2);
+      room[i].channel->input.finish_frame(*room[i].workspace);
       if ((summed_mask >> i & 1) == 0) continue;
-      celt::Spectrum& voice = room[i].spectra->current;
+      celt::Spectrum& voice = room[i].workspace->current;
       if (room[i].is_ramping()) ramp_spectrum_gain(room[i].start_gain, room[i].job->gain, voice);
       celt::add_spectra(*partial_sum, voice, room[i].get_mix_gain(), room_sum_);
       partial_sum = &room_sum_;
@@ -255,7 +267,9 @@ class MdctEngine final : public MixEngine {
   }
 
   void queue_mix(BatchRoom room, BatchMember& member, bool is_listener) {
-    celt::Spectrum& mix = member.spectra->current;
+    prefetch_object(member.channel->mean_mix_powers);
+    prefetch_object(member.job->output, kNominalPayloadBytes);
+    celt::Spectrum& mix = member.workspace->current;
     celt::add_spectra(room_sum_, is_listener ? silence_ : mix, -member.get_mix_gain(), mix);
     const bool is_single_voice = std::has_single_bit(member.voice_mask) &&
                                  room[std::countr_zero(member.voice_mask)].get_max_gain() <= 1;
@@ -271,23 +285,23 @@ class MdctEngine final : public MixEngine {
   /// Singers whose samples exist already share one transform of the room's sum.
   float measure_mix_peak(const BatchMember& member, bool is_listener) {
     const auto own_samples = member.channel->input.get_samples();
+    if (is_listener || !own_samples || member.is_ramping())
+      return celt::find_output_peak(member.workspace->current);
+    if (!std::exchange(has_room_samples_, true))
+      celt::transform_to_samples(room_sum_, room_samples_.data());
     alignas(64) std::array<float, kFrameSamples> samples;
-    if (is_listener || !own_samples || member.is_ramping()) {
-      celt::transform_to_samples(member.spectra->current, samples.data());
-    } else {
-      if (!std::exchange(has_room_samples_, true))
-        celt::transform_to_samples(room_sum_, room_samples_.data());
-      celt::add_samples(room_samples_, own_samples->data(), -member.job->gain, samples.data());
-    }
+    celt::add_samples(room_samples_, own_samples->data(), -member.job->gain, samples.data());
     return celt::find_output_peak(samples);
   }
 
   ChannelPool pool_;
   SlotArray channels_;
+  SlotArray histories_;
   FallbackDecoders fallback_decoders_;
   /// A member can need its previous frame as well as its current one.
   celt::FrameDecoder decoder_{2 * kMaxBatchMembers};
   celt::FrameEncoder encoder_;
+  celt::FrameOpener opener_;
   std::array<BatchMember, kMaxBatchMembers + kPrefetchDistance> members_;
   /// In the order of the encoder's batch.
   std::array<MemberJob*, kMaxBatchMembers> encoded_jobs_{};
@@ -295,7 +309,7 @@ class MdctEngine final : public MixEngine {
   const BatchMember* batch_end_ = nullptr;
   /// Whether room_samples_ is the transform of room_sum_.
   bool has_room_samples_ = false;
-  std::array<VoiceInput::Spectra, kMaxBatchMembers> spectra_{};
+  std::array<VoiceInput::Workspace, kMaxBatchMembers> workspaces_{};
   celt::Spectrum room_sum_{};
   alignas(64) std::array<float, kFrameSamples> room_samples_{};
   const celt::Spectrum silence_{};

@@ -8,42 +8,53 @@
 namespace cuckoo::engine {
 
 /// Turns one member's packets into spectra, and does only the work that the room's mixes need.
-/// Each frame takes accept_input(), queue_decoding(), the decoder's finish_batch(), finish_frame().
+/// Each frame takes queue_packet(), the opener's finish_batch(), accept_input(), queue_decoding(),
+/// the decoder's finish_batch() and finish_frame().
 class VoiceInput {
  public:
-  struct Spectra {
+  /// What a member needs only during one frame.
+  struct Workspace {
     /// The result.
     celt::Spectrum current;
     celt::Spectrum scratch;
     celt::PerBand<float> scratch_energies;
+    celt::OpenedFrame frame;
   };
 
-  explicit VoiceInput(FallbackDecoders& fallback_decoders)
-      : fallback_decoders_(fallback_decoders) {}
+  /// The state that only concealment and the post-filter read. It is stored apart, so that the
+  /// rest of all members' state fits in few pages.
+  struct History {
+    /// The previous frame, if it bypassed `waveform`. It is decoded again if this frame needs the
+    /// waveform, which is cheaper than storing every spectrum.
+    celt::OpenedFrame frame;
+    celt::Waveform waveform;
+  };
+
+  VoiceInput(FallbackDecoders& fallback_decoders, History& history)
+      : fallback_decoders_(fallback_decoders), history_(history) {}
+
+  void queue_packet(const MemberJob& member, celt::FrameOpener& opener, Workspace& workspace);
 
   /// Returns whether `member` has a packet that is accepted into the mix. `room_fallback_count` is
   /// the number of fallback decoders that its room holds.
-  bool accept_input(const MemberJob& member, size_t room_fallback_count);
+  bool accept_input(const MemberJob& member, size_t room_fallback_count,
+                    const Workspace& workspace);
 
-  /// If `is_needed`, which requires is_audible(), finish_frame() completes spectra.current.
-  void queue_decoding(bool is_needed, celt::FrameDecoder& decoder, Spectra& spectra);
-  void finish_frame(Spectra& spectra);
+  /// If `is_needed`, which requires is_audible(), finish_frame() completes workspace.current.
+  void queue_decoding(bool is_needed, celt::FrameDecoder& decoder, Workspace& workspace);
+  void finish_frame(Workspace& workspace);
 
   [[nodiscard]] bool is_audible() const { return source_ != Source::kNone || fallback_id_; }
   /// Whether the voice is silent at the end of this frame, because it is absent or long lost.
   [[nodiscard]] bool is_fading_out() const { return is_fading_out_; }
   /// Whether the packet decodes correctly as part of another stream.
-  [[nodiscard]] bool is_forwardable() const {
-    return source_ == Source::kFrame && frames_[frame_index_].is_intra;
-  }
-  /// What finish_frame() will access, or null. It is for prefetching.
-  [[nodiscard]] const celt::Waveform* get_used_waveform() const {
-    return uses_waveform() ? &waveform_ : nullptr;
-  }
-  /// The samples of spectra.current, if finish_frame() computed them.
+  [[nodiscard]] bool is_forwardable() const { return source_ == Source::kFrame && is_intra_; }
+  /// Starts loading what finish_frame() will access.
+  void prefetch_history(const Workspace& workspace) const;
+  /// The samples of workspace.current, if finish_frame() computed them.
   [[nodiscard]] std::optional<celt::FoldedSamples> get_samples() const {
     if (source_ != Source::kPostFilteredFrame) return std::nullopt;
-    return waveform_.get_frame();
+    return history_.waveform.get_frame();
   }
   /// See MixEngine::get_input_level_db().
   [[nodiscard]] float get_level_db() const;
@@ -51,7 +62,7 @@ class VoiceInput {
   void release_fallback_decoder();
 
  private:
-  enum class PacketKind {
+  enum class PacketKind : uint8_t {
     kUnusable,  ///< Missing or corrupt.
     kEmpty,     ///< Discontinuous transmission: the sender asks for concealment.
     kNative,    ///< In src/audio/celt's mode.
@@ -60,16 +71,20 @@ class VoiceInput {
   /// Where a frame's spectrum comes from, apart from a fallback decoder.
   enum class Source : uint8_t { kNone, kFrame, kPostFilteredFrame, kConcealment };
 
-  PacketKind open_packet(ByteSpan packet);
-  [[nodiscard]] Source select_frame_source() const;
+  PacketKind classify_packet(ByteSpan packet);
+  PacketKind accept_native_frame(const celt::OpenedFrame& frame);
+  [[nodiscard]] Source select_frame_source(const celt::OpenedFrame& frame) const;
   [[nodiscard]] bool uses_waveform() const {
     return source_ == Source::kPostFilteredFrame || source_ == Source::kConcealment;
   }
 
   FallbackDecoders& fallback_decoders_;
+  History& history_;
   std::optional<FallbackDecoders::Id> fallback_id_;
   /// This frame's packet, or empty if there is none with audio.
   ByteSpan accepted_packet_;
+  /// As far as queue_packet() can tell.
+  PacketKind packet_kind_ = PacketKind::kUnusable;
   Source source_ = Source::kNone;
   Source previous_source_ = Source::kNone;
   bool is_fading_out_ = false;
@@ -79,14 +94,11 @@ class VoiceInput {
   int consecutive_native_frames_ = 0;
   /// The level of a leaky bucket that limits the native path's bitrate.
   int excess_bytes_ = 0;
-  int frame_index_ = 0;
+  /// These three are of the last native frame.
+  bool is_intra_ = false;
+  float log_level_ = 0;
   celt::PerBand<float> energies_{};
   ConcealmentEqualizer equalizer_;
-  /// The last two native frames. One that only passed through is decoded again if the next frame
-  /// needs its waveform, which is cheaper than storing every spectrum.
-  std::array<celt::OpenedFrame, 2> frames_;
-  /// Last, because most frames use everything else and the engine prefetches that.
-  celt::Waveform waveform_;
 };
 
 }  // namespace cuckoo::engine
