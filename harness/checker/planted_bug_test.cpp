@@ -77,22 +77,27 @@ enum class WriterBug {
   kAcknowledgesLate
 };
 
-class FaultyWriter final : public store::TakeWriter {
+/// `frame_count` is shared with the mixer's FaultyTakeWriter.
+class FaultyFrameWriter final : public store::FrameWriter {
  public:
-  FaultyWriter(Environment environment, SavedHandler handler, WriterBug bug)
+  FaultyFrameWriter(store::WriterEnvironment environment, store::WriterCallbacks callbacks,
+                    WriterBug bug, size_t& frame_count)
       : scheduler_(environment.scheduler),
-        saved_handler_(std::move(handler)),
+        saved_handler_(callbacks.handle_saved_frames),
         bug_(bug),
-        writer_(store::create_take_writer(environment, [this](auto receipts) {
-          if (bug_ == WriterBug::kAcknowledgesLate && scheduler_.now() < start_time_ + 100s) {
-            scheduler_.schedule_at(start_time_ + 100s,
-                                   [this, delayed = std::vector(receipts.begin(), receipts.end())] {
-                                     saved_handler_(delayed);
-                                   });
-          } else if (bug_ != WriterBug::kNeverAcknowledges) {
-            saved_handler_(receipts);
-          }
-        })) {}
+        frame_count_(frame_count) {
+    callbacks.handle_saved_frames = [this](auto receipts) {
+      if (bug_ == WriterBug::kAcknowledgesLate && scheduler_.now() < start_time_ + 100s) {
+        scheduler_.schedule_at(start_time_ + 100s,
+                               [this, delayed = std::vector(receipts.begin(), receipts.end())] {
+                                 saved_handler_(delayed);
+                               });
+      } else if (bug_ != WriterBug::kNeverAcknowledges) {
+        saved_handler_(receipts);
+      }
+    };
+    writer_ = store::create_frame_writer(environment, std::move(callbacks));
+  }
 
   void append_frame(RoomId room_id, MemberId member_id, Stamp stamp, ByteSpan payload,
                     uint64_t receipt, protocol::CaptureClaim claim) override {
@@ -103,15 +108,50 @@ class FaultyWriter final : public store::TakeWriter {
     if (is_hit && bug_ == WriterBug::kStoresSilence) payload = kSilence;
     writer_->append_frame(room_id, member_id, stamp, payload, receipt, claim);
   }
+  void append_declaration(TakeId take_id, MemberId member_id,
+                          const pb::CaptureDeclaration& declaration, uint64_t receipt) override {
+    writer_->append_declaration(take_id, member_id, declaration, receipt);
+  }
+  void release_room(RoomId room_id) override { writer_->release_room(room_id); }
+  void send_chunks() override { writer_->send_chunks(); }
+  void set_map(store::MapPointer map) override { writer_->set_map(std::move(map)); }
+  [[nodiscard]] store::BlobKeys list_saved_chunks(TakeId take_id) const override {
+    return writer_->list_saved_chunks(take_id);
+  }
+  void forget_take(TakeId take_id) override { writer_->forget_take(take_id); }
+  [[nodiscard]] store::WriterStatus get_status() const override { return writer_->get_status(); }
+
+ private:
+  Scheduler& scheduler_;
+  const Time start_time_ = scheduler_.now();
+  SavedHandler saved_handler_;
+  WriterBug bug_;
+  size_t& frame_count_;
+  std::unique_ptr<FrameWriter> writer_;
+};
+
+class FaultyTakeWriter final : public store::TakeWriter {
+ public:
+  FaultyTakeWriter(Environment environment, WriterBug bug, const size_t& frame_count)
+      : scheduler_(environment.scheduler),
+        bug_(bug),
+        frame_count_(frame_count),
+        writer_(store::create_take_writer(environment, nullptr)) {}
+
+  void append_frame(RoomId room_id, MemberId member_id, Stamp stamp, ByteSpan payload,
+                    uint64_t receipt, protocol::CaptureClaim claim) override {
+    writer_->append_frame(room_id, member_id, stamp, payload, receipt, claim);
+  }
   void save_description(const pb::TakeDescription& description) override {
     writer_->save_description(description);
   }
   [[nodiscard]] bool has_unsaved_description(RoomId room_id) const override {
     return writer_->has_unsaved_description(room_id);
   }
-  void set_capture_authority(store::CaptureAuthority& authority) override {
-    writer_->set_capture_authority(authority);
+  void set_other_writers(store::FrameWriterSet& writers) override {
+    writer_->set_other_writers(writers);
   }
+  void fetch_map(const std::string& address) override { writer_->fetch_map(address); }
   Future<Status> write_fence(TakeId take_id, pb::CaptureFence fence) override {
     return writer_->write_fence(take_id, std::move(fence));
   }
@@ -139,10 +179,9 @@ class FaultyWriter final : public store::TakeWriter {
  private:
   Scheduler& scheduler_;
   const Time start_time_ = scheduler_.now();
-  SavedHandler saved_handler_;
   WriterBug bug_;
+  const size_t& frame_count_;
   std::unique_ptr<TakeWriter> writer_;
-  size_t frame_count_ = 0;
 };
 
 class PlantedBug : public testing::Test {
@@ -159,12 +198,18 @@ class PlantedBug : public testing::Test {
 
   Verdict run_workload() {
     std::deque<FaultySocket> sockets;
+    std::deque<size_t> frame_counts;
     hooks.adjust_mixer = [&](Scheduler& scheduler, mixer::MixerOptions& options) {
       options.create_engine = [this, create_engine = options.create_engine](size_t capacity) {
         return std::make_unique<FaultyEngine>(create_engine(capacity), engine_bug);
       };
-      options.create_take_writer = [this](Environment environment, auto handler) {
-        return std::make_unique<FaultyWriter>(environment, std::move(handler), writer_bug);
+      size_t& frame_count = frame_counts.emplace_back();
+      options.create_take_writer = [this, &frame_count](Environment environment, const auto&) {
+        return std::make_unique<FaultyTakeWriter>(environment, writer_bug, frame_count);
+      };
+      options.create_frame_writer = [this, &frame_count](auto environment, auto callbacks) {
+        return std::make_unique<FaultyFrameWriter>(environment, std::move(callbacks), writer_bug,
+                                                   frame_count);
       };
       for (mixer::MixThreadOptions& thread : options.threads) {
         thread.socket = &sockets.emplace_back(*thread.socket, scheduler, socket_bug);

@@ -8,14 +8,11 @@
 #include "mixer/link_exchange.h"
 #include "mixer/mixer_metrics.h"
 #include "mixer/room_table.h"
-#include "protocol/capture.h"
 
 namespace cuckoo::mixer {
 namespace {
 
 constexpr Duration kExchangeInterval = 10ms;
-/// Frames are collected less often, so that several of a room's share its cache misses.
-constexpr size_t kExchangesPerFrameCollection = 4;
 constexpr Duration kCounterInterval = 1s;
 constexpr Duration kTunnelLoadInterval = 200ms;
 /// A thread that is overloaded for this many heartbeats of one counter interval offers its peers no
@@ -23,13 +20,12 @@ constexpr Duration kTunnelLoadInterval = 200ms;
 constexpr uint64_t kMinOverloadedHeartbeats = 5;
 constexpr Duration kOverloadQuarantine = 30s;
 
-class MixerNode final : public Mixer, private store::CaptureAuthority {
+class MixerNode final : public Mixer {
  public:
   MixerNode(Environment environment, cluster::NodeDirectory& directory, MixerOptions options)
       : environment_(environment),
         options_(std::move(options)),
-        take_writer_(options_.create_take_writer(
-            environment, [this](auto receipts) { confirm_saved(receipts); })),
+        take_writer_(options_.create_take_writer(environment, nullptr)),
         // Every store is as good a witness as any, so each attempt asks those of a random room. The
         // first period needs none: only confirmed nodes pass on an existing room.
         confirmation_(
@@ -42,16 +38,18 @@ class MixerNode final : public Mixer, private store::CaptureAuthority {
         counters_(options_.threads.size()),
         quarantine_end_times_(options_.threads.size(), Time::min()) {
     std::ranges::generate(context_.cookie_key, std::ref(environment.random));
+    const WriterThread::Callbacks writer_callbacks{
+        std::bind_front(&MixerNode::resolve_fence, this),
+        std::bind_front(&MixerNode::report_dropped_frames, this),
+        std::bind_front(&store::TakeWriter::fetch_map, take_writer_.get())};
     for (size_t index = 0; index < options_.threads.size(); ++index) {
-      threads_.emplace_back(options_, index, directory.get_self().id(), environment.random);
+      threads_.emplace_back(options_, index, directory.get_self().id(), environment,
+                            writer_callbacks);
+      writers_.add_writer(threads_.back().get_writer());
       copy_counters(index);
       exchange_messages(threads_.back());
     }
-    take_writer_->set_user_id_resolver([this](RoomId room_id, MemberId member_id) {
-      const RoomController* room = rooms_.find_room(room_id);
-      return room != nullptr ? room->get_user_id(member_id) : "";
-    });
-    take_writer_->set_capture_authority(*this);
+    take_writer_->set_other_writers(writers_);
     register_handlers();
     drain_once_replaced();
     if (options_.count_tunnel_datagrams) measure_tunnel_load();
@@ -92,20 +90,28 @@ class MixerNode final : public Mixer, private store::CaptureAuthority {
   }
 
  private:
-  bool resolve_fence(TakeId take_id, MemberId member_id, uint32_t number) override {
-    RoomController* room = rooms_.find_room(take_id.room_id);
-    return room == nullptr ||
-           room->get_fence_keeper().resolve_fence({take_id.number, member_id, number});
+  /// As in store::CaptureAuthority.
+  std::optional<store::CaptureAuthority::Permits> resolve_fence(
+      const store::CaptureAuthority::Query& query) {
+    store::CaptureAuthority::Permits permits;
+    RoomController* room = rooms_.find_room(query.take_id.room_id);
+    if (room == nullptr) return permits;
+    FenceKeeper& keeper = room->get_fence_keeper();
+    if (!keeper.resolve_fence({query.take_id.number, query.member_id, query.fence_number}))
+      return std::nullopt;
+    for (const uint64_t instance_id : query.instance_ids) {
+      if (auto permit = keeper.find_permit(query.take_id.number, query.member_id, instance_id))
+        permits.emplace(instance_id, std::move(*permit));
+    }
+    return permits;
   }
 
-  [[nodiscard]] std::optional<protocol::CapturePermit> find_permit(
-      TakeId take_id, MemberId member_id, uint64_t instance_id) const override {
-    RoomController* room = rooms_.find_room(take_id.room_id);
-    if (room == nullptr) return std::nullopt;
-    return room->get_fence_keeper().find_permit(take_id.number, member_id, instance_id);
+  WriterThread* find_writer(RoomId room_id) {
+    const RoomController* room = rooms_.find_room(room_id);
+    return room != nullptr ? &room->get_writer() : nullptr;
   }
 
-  void report_dropped_frames(RoomId room_id) override {
+  void report_dropped_frames(RoomId room_id) {
     if (RoomController* room = rooms_.find_room(room_id)) room->discard_unsaved_frames();
   }
 
@@ -250,45 +256,15 @@ class MixerNode final : public Mixer, private store::CaptureAuthority {
 
   Detached exchange_messages(ThreadHandle& thread) {
     ThreadContext& queues = thread.get_thread().get_context();
-    for (size_t exchange_count = 0;; ++exchange_count) {
+    while (true) {
       if (thread.is_idle()) co_await thread.wait_for_task();
       const Time now = environment_.scheduler.now();
       co_await environment_.scheduler.sleep_for(align_wakeup(now, kExchangeInterval) - now);
-      if (exchange_count % kExchangesPerFrameCollection == 0 || !thread.has_rooms())
-        collect_frames(queues.frames_to_save);
       for (; const Notice* notice = queues.notices.get_front(); queues.notices.pop()) {
         if (RoomController* room = rooms_.find_room(notice->room_id)) room->receive_notice(*notice);
       }
       thread.exchange_tasks();
     }
-  }
-
-  void collect_frames(SpscQueue<FrameToSave>& frames) {
-    for (; const FrameToSave* frame = frames.get_front(); frames.pop()) {
-      if (frame->releases_earlier_frames) take_writer_->release_room(frame->room_id);
-      if (protocol::is_declaration(frame->stamp)) {
-        save_declaration(*frame);
-      } else {
-        take_writer_->append_frame(frame->room_id, frame->member_id, frame->stamp,
-                                   frame->payload.get_bytes(), frame->receipt, frame->claim);
-      }
-    }
-  }
-
-  /// A declaration that is malformed, or is another instance's, is never acknowledged.
-  void save_declaration(const FrameToSave& frame) {
-    const auto declaration = protocol::parse_declaration(frame.payload.get_bytes());
-    RoomController* room = rooms_.find_room(frame.room_id);
-    if (!declaration || room == nullptr) return;
-    const pb::Member* member = protocol::find_member(room->get_state(), frame.member_id);
-    if (member == nullptr || member->instance_id() != declaration->instance_id()) return;
-    take_writer_->append_declaration({frame.room_id, frame.stamp.take_number}, frame.member_id,
-                                     *declaration, frame.receipt);
-  }
-
-  void confirm_saved(std::span<const ReceiptRange> receipts) {
-    for (const ReceiptRange& range : receipts)
-      threads_[ThreadHandle::get_thread_index(range.first >> 32)].post_saved_receipts(range);
   }
 
   Detached copy_counters(size_t thread_index) {
@@ -363,6 +339,7 @@ class MixerNode final : public Mixer, private store::CaptureAuthority {
   CapacityPlanner planner_;
   MixerContext context_;
   std::deque<ThreadHandle> threads_;
+  WriterThreadSet writers_{environment_.scheduler, std::bind_front(&MixerNode::find_writer, this)};
   std::vector<ThreadCounters> counters_;
   std::vector<Time> quarantine_end_times_;
   RoomTable rooms_{context_, threads_};

@@ -15,11 +15,24 @@
 
 namespace cuckoo::mixer {
 
+/// A thread that saves the frames of one mix thread.
+struct WriterThreadOptions {
+  /// Runs its argument later on a certain thread. Callable from any thread.
+  using Executor = std::function<void(std::function<void()>)>;
+
+  /// Has the monotonic clock of the mixer's environment.
+  store::WriterEnvironment environment;
+  Executor post_to_writer;
+  Executor post_to_control;
+};
+
 struct MixThreadOptions {
   /// Used only from that mix thread.
   DatagramSender* socket = nullptr;
   /// At most one per address family. Other mixers send heartbeats to the first.
   std::vector<SocketAddress> advertised_addresses;
+  /// Without one, the same code runs on the control thread's scheduler, as the simulator needs.
+  std::optional<WriterThreadOptions> writer_thread;
 };
 
 /// Every mixer of a cluster should have the same values.
@@ -29,6 +42,8 @@ struct SilenceTimeouts {
 };
 
 struct MixerOptions {
+  using FrameWriterFactory = std::function<decltype(store::create_frame_writer)>;
+
   protocol::Key cluster_secret{};
   /// Further secrets under which other nodes may sign, during a rotation.
   std::vector<protocol::Key> accepted_secrets;
@@ -53,6 +68,7 @@ struct MixerOptions {
   song_clock::DeadlineOptions deadline;
   SilenceTimeouts silence_timeouts;
   std::function<decltype(store::create_take_writer)> create_take_writer = store::create_take_writer;
+  FrameWriterFactory create_frame_writer = store::create_frame_writer;
 
   /// `cluster_secret`, then `accepted_secrets`.
   [[nodiscard]] std::vector<protocol::Key> list_secrets() const;

@@ -507,14 +507,4 @@ void RoomController::sync_standbys(const pb::Placement& previous_placement) {
   }
 }
 
-std::string RoomController::get_user_id(MemberId member_id) const {
-  for (const pb::TakeDescription& take : log_->get_record().open_takes()) {
-    for (const pb::Participant& participant : take.participants()) {
-      if (participant.member_id() == member_id) return participant.user_id();
-    }
-  }
-  const pb::Member* member = protocol::find_member(get_state(), member_id);
-  return member != nullptr ? member->user_id() : "";
-}
-
 }  // namespace cuckoo::mixer

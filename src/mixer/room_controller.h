@@ -70,8 +70,7 @@ class RoomController final : public RoomLog::Owner,
   [[nodiscard]] bool is_primary() const { return protocol::get_primary_id(epoch_) == get_own_id(); }
   [[nodiscard]] bool is_established() const { return log_->is_established(); }
   [[nodiscard]] const pb::RoomState& get_state() const { return log_->get_record().state(); }
-  /// Empty unless the member is in the room or in one of its open takes.
-  [[nodiscard]] std::string get_user_id(MemberId member_id) const;
+  [[nodiscard]] WriterThread& get_writer() const { return room_.get_thread().get_writer(); }
   [[nodiscard]] RoomTime get_room_time() const override;
   [[nodiscard]] bool has_connected_member() const;
   [[nodiscard]] pb::ConnectedMembers list_connected_members() const;

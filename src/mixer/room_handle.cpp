@@ -1,5 +1,6 @@
 #include "mixer/room_handle.h"
 
+#include <boost/container/small_vector.hpp>
 #include <cmath>
 
 #include "protocol/room_state.h"
@@ -65,7 +66,25 @@ void RoomHandle::publish_record(const pb::RoomRecord& record) {
   for (const pb::MixerEndpoint& endpoint : state.placement().mixers()) {
     view->mixers.push_back({endpoint.id(), *parse_socket_address(endpoint.media_addresses(0))});
   }
+  // A frame that the view admits must find its user.
+  publish_user_ids(record);
   publish_view(std::move(view));
+}
+
+void RoomHandle::publish_user_ids(const pb::RoomRecord& record) {
+  boost::container::small_vector<std::pair<MemberId, std::string_view>, 4 * kMaxSeats> entries;
+  for (const pb::TakeDescription& take : record.open_takes()) {
+    for (const pb::Participant& participant : take.participants())
+      entries.emplace_back(participant.member_id(), participant.user_id());
+  }
+  for (const pb::Member& member : record.state().members())
+    entries.emplace_back(member.id(), member.user_id());
+  const auto is_equal = [](const auto& left, const auto& right) {
+    return left.first == right.first && left.second == right.second;
+  };
+  if (std::ranges::equal(entries, *user_ids_, is_equal)) return;
+  user_ids_ = std::make_shared<UserIds>(entries.begin(), entries.end());
+  thread_.get_writer().set_user_ids(record.state().room_id(), user_ids_);
 }
 
 void RoomHandle::publish_view(std::shared_ptr<const RoomView> view) {

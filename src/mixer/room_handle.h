@@ -41,12 +41,15 @@ class RoomHandle {
     TokenBucket session_limit{1, 4};
   };
 
+  void publish_user_ids(const pb::RoomRecord& record);
   void publish_view(std::shared_ptr<const RoomView> view);
 
   const MixerContext& context_;
   ThreadHandle& thread_;
   std::shared_ptr<MixRoom> room_;
   protocol::AnnouncementLog announcements_;
+  /// What the writer thread has.
+  std::shared_ptr<const UserIds> user_ids_ = std::make_shared<UserIds>();
   std::array<Handshake, kMaxSeats> handshakes_;
 };
 

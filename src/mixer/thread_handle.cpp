@@ -21,40 +21,43 @@ pb::MixerEndpoint make_endpoint(const MixerOptions& options, size_t index,
   return endpoint;
 }
 
+WriterThreadOptions make_single_threaded_options(Environment environment) {
+  const auto post_task = [&scheduler = environment.scheduler](std::function<void()> task) {
+    scheduler.schedule_after({}, std::move(task));
+  };
+  return {{environment.scheduler, environment.random, environment.transport}, post_task, post_task};
+}
+
 }  // namespace
 
 ThreadHandle::ThreadHandle(const MixerOptions& options, size_t index, const std::string& node_id,
-                           Random& random)
+                           Environment environment, WriterThread::Callbacks writer_callbacks)
     : index_(index),
       // A thread is a standby of about twice as many seats as it serves.
       session_capacity_(std::bit_ceil(size_t{4} * options.thread_seat_limit + kMaxSeats)),
-      endpoint_(make_endpoint(options, index, node_id, random)),
-      thread_(endpoint_.id(), options.list_secrets(), random(), *options.threads[index].socket,
-              options.create_engine(session_capacity_), options.thread_seat_limit,
-              session_capacity_) {
+      endpoint_(make_endpoint(options, index, node_id, environment.random)),
+      thread_(endpoint_.id(), options.list_secrets(), environment.random(),
+              *options.threads[index].socket, options.create_engine(session_capacity_),
+              options.thread_seat_limit, session_capacity_),
+      writer_(
+          options.threads[index].writer_thread.value_or(make_single_threaded_options(environment)),
+          options.create_frame_writer, std::move(writer_callbacks),
+          thread_.get_context().frames_to_save, thread_.get_receipt_queue()) {
   CUCKOO_CHECK(index < 256 && session_capacity_ < (1U << kThreadIndexShift));
   for (uint32_t id = 1; id <= session_capacity_; ++id) free_session_ids_->push_back(id);
 }
 
 Future<> ThreadHandle::post_task(MixThread::Task task) {
   tasks_.push_back({std::move(task)});
-  fill_queues();
+  fill_queue();
   task_posted_.resolve({});
   return tasks_.back().completion.get_future();
 }
 
-void ThreadHandle::post_saved_receipts(ReceiptRange receipts) {
-  if (!thread_.get_receipt_queue().try_push(receipts)) waiting_receipts_.push_back(receipts);
-}
-
-void ThreadHandle::fill_queues() {
+void ThreadHandle::fill_queue() {
   while (queued_task_count_ < tasks_.size() &&
          thread_.get_task_queue().try_push(&tasks_[queued_task_count_].task)) {
     ++queued_task_count_;
-  }
-  while (!waiting_receipts_.empty() &&
-         thread_.get_receipt_queue().try_push(waiting_receipts_.front())) {
-    waiting_receipts_.pop_front();
   }
 }
 
@@ -68,7 +71,7 @@ void ThreadHandle::exchange_tasks() {
     stalled_exchange_count_ = 0;
     completion.resolve({});
   }
-  fill_queues();
+  fill_queue();
 }
 
 std::shared_ptr<MemberSession> ThreadHandle::create_session(const protocol::Key& session_key,

@@ -5,20 +5,20 @@
 #include "base/future.h"
 #include "mixer/mixer.h"
 #include "mixer/realtime/mix_thread.h"
+#include "mixer/writer_thread.h"
 
 namespace cuckoo::mixer {
 
-/// The control thread's end of one mix thread.
+/// The control thread's end of one mix thread and its writer thread.
 class ThreadHandle {
  public:
   ThreadHandle(const MixerOptions& options, size_t index, const std::string& node_id,
-               Random& random);
+               Environment environment, WriterThread::Callbacks writer_callbacks);
 
   /// Runs `task` on the mix thread, in order. It is destroyed on the control thread afterwards, so
   /// what it captures is never freed on the mix thread.
   Future<> post_task(MixThread::Task task);
-  void post_saved_receipts(ReceiptRange receipts);
-  /// Passes on what did not fit in the queues, and completes the tasks that have run.
+  /// Passes on what did not fit in the queue, and completes the tasks that have run.
   void exchange_tasks();
   [[nodiscard]] bool has_rooms() const { return seat_count_ != 0; }
   /// True if the thread has no room and no task, so that there is nothing to exchange.
@@ -30,10 +30,9 @@ class ThreadHandle {
   std::shared_ptr<MemberSession> create_session(const protocol::Key& session_key,
                                                 const SocketAddress& address,
                                                 const protocol::Key& path_token_key);
-  /// The index of the thread that created a session.
-  static size_t get_thread_index(uint32_t session_id) { return session_id >> kThreadIndexShift; }
 
   MixThread& get_thread() { return thread_; }
+  WriterThread& get_writer() { return writer_; }
   [[nodiscard]] size_t get_index() const { return index_; }
   [[nodiscard]] const pb::MixerEndpoint& get_endpoint() const { return endpoint_; }
 
@@ -58,12 +57,13 @@ class ThreadHandle {
     Promise<> completion;
   };
 
-  void fill_queues();
+  void fill_queue();
 
   const size_t index_;
   const size_t session_capacity_;
   const pb::MixerEndpoint endpoint_;
   MixThread thread_;
+  WriterThread writer_;
   size_t seat_count_ = 0;
   /// Shared with the sessions' deleters. First in, first out, so that an id is rarely reused.
   std::shared_ptr<std::deque<uint32_t>> free_session_ids_ =
@@ -74,7 +74,6 @@ class ThreadHandle {
   size_t queued_task_count_ = 0;
   size_t completed_task_count_ = 0;
   size_t stalled_exchange_count_ = 0;
-  std::deque<ReceiptRange> waiting_receipts_;
 };
 
 }  // namespace cuckoo::mixer

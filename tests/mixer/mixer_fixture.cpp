@@ -9,15 +9,11 @@
 namespace cuckoo::test {
 namespace {
 
-/// Saves each frame after 200 ms, unless its mixer dies first. Keeps no fences.
-class FakeTakeWriter final : public store::TakeWriter {
+/// Saves each frame after 200 ms, unless its mixer dies first.
+class FakeFrameWriter final : public store::FrameWriter {
  public:
-  FakeTakeWriter(MixerCluster& cluster, const MixerHost& host, Scheduler& scheduler,
-                 SavedHandler saved_handler)
-      : cluster_(cluster),
-        host_(host),
-        scheduler_(scheduler),
-        saved_handler_(std::move(saved_handler)) {}
+  FakeFrameWriter(MixerCluster& cluster, Scheduler& scheduler, SavedHandler saved_handler)
+      : cluster_(cluster), scheduler_(scheduler), saved_handler_(std::move(saved_handler)) {}
 
   void append_frame(RoomId /*room_id*/, MemberId member_id, Stamp stamp, ByteSpan /*payload*/,
                     uint64_t receipt, protocol::CaptureClaim /*claim*/) override {
@@ -31,9 +27,37 @@ class FakeTakeWriter final : public store::TakeWriter {
                           uint64_t receipt) override {
     scheduler_.schedule_after(200ms, [=, this] { saved_handler_({{{receipt, 1}}}); });
   }
+  void release_room(RoomId /*room_id*/) override {}
+  void send_chunks() override {}
+  void set_map(store::MapPointer /*map*/) override {}
+  [[nodiscard]] store::BlobKeys list_saved_chunks(TakeId /*take_id*/) const override { return {}; }
+  void forget_take(TakeId /*take_id*/) override {}
+  [[nodiscard]] store::WriterStatus get_status() const override { return {}; }
+
+ private:
+  MixerCluster& cluster_;
+  Scheduler& scheduler_;
+  SavedHandler saved_handler_;
+};
+
+/// Keeps no fences.
+class FakeTakeWriter final : public store::TakeWriter {
+ public:
+  FakeTakeWriter(MixerCluster& cluster, const MixerHost& host, Scheduler& scheduler)
+      : cluster_(cluster), host_(host), scheduler_(scheduler) {}
+
+  void append_frame(RoomId /*room_id*/, MemberId /*member_id*/, Stamp /*stamp*/,
+                    ByteSpan /*payload*/, uint64_t /*receipt*/,
+                    protocol::CaptureClaim /*claim*/) override {
+    CUCKOO_CHECK(!"the control thread saves no frames");
+  }
+  void append_declaration(TakeId /*take_id*/, MemberId /*member_id*/,
+                          const pb::CaptureDeclaration& /*declaration*/,
+                          uint64_t /*receipt*/) override {
+    CUCKOO_CHECK(!"the control thread saves no declarations");
+  }
   void save_description(const pb::TakeDescription& /*description*/) override {}
   [[nodiscard]] bool has_unsaved_description(RoomId /*room_id*/) const override { return false; }
-  void set_capture_authority(store::CaptureAuthority& /*authority*/) override {}
   Future<Status> write_fence(TakeId /*take_id*/, pb::CaptureFence /*fence*/) override {
     co_await scheduler_.sleep_for(300us);
     if (host_.reaches_stores) co_return Status();
@@ -53,7 +77,6 @@ class FakeTakeWriter final : public store::TakeWriter {
   MixerCluster& cluster_;
   const MixerHost& host_;
   Scheduler& scheduler_;
-  SavedHandler saved_handler_;
 };
 
 pb::NodeRecord make_node_record(const std::string& node_id, pb::NodeRole role,
@@ -88,9 +111,15 @@ MixerHost::MixerHost(MixerCluster& cluster, const std::string& node_id, uint32_t
           Environment environment,
           store::TakeWriter::SavedHandler handler) -> std::unique_ptr<store::TakeWriter> {
     if (cluster.has_stores()) return store::create_take_writer(environment, std::move(handler));
-    return std::make_unique<FakeTakeWriter>(cluster, *this, environment.scheduler,
-                                            std::move(handler));
+    return std::make_unique<FakeTakeWriter>(cluster, *this, environment.scheduler);
   };
+  if (!cluster.has_stores()) {
+    options.create_frame_writer = [&cluster](store::WriterEnvironment environment,
+                                             const store::WriterCallbacks& callbacks) {
+      return std::make_unique<FakeFrameWriter>(cluster, environment.scheduler,
+                                               callbacks.handle_saved_frames);
+    };
+  }
   mixer = mixer::create_mixer(node.get_environment(), directory, options);
   socket.set_handler([this](const SocketAddress& source, ByteSpan datagram) {
     const size_t count_before = get_allocation_count();

@@ -19,15 +19,13 @@
 #include "platform/server/library_pages.h"
 #include "platform/server/mix_thread.h"
 #include "platform/server/scheduling.h"
-#include "platform/server/threaded_transport.h"
+#include "platform/server/transport_thread.h"
 
 namespace cuckoo::node {
 namespace {
 
 using config::make_setting_error;
 
-/// With fewer mix threads, the control thread itself sends to the stores.
-constexpr size_t kMixThreadsPerSendThread = 4;
 constexpr uint32_t kMaxThreadCount = 256;
 constexpr uint32_t kMaxThreadSeatLimit = 20000;
 /// What the sessions and rooms of a seat and its two standby seats take.
@@ -152,7 +150,10 @@ Result<mixer::MixerOptions> choose_mixing_options(const config::NodeConfig& conf
 
 class MixerService final : public Service {
  public:
-  ~MixerService() override { tunnel_relay_.stop(); }
+  ~MixerService() override {
+    tunnel_relay_.stop();
+    for (platform::TransportThread& thread : writer_threads_) thread.stop();
+  }
 
   Status start(const ServiceContext& context) {
     if (Status status = check_browser_settings(context.config, context.directory.get_self().id());
@@ -179,8 +180,8 @@ class MixerService final : public Service {
     while (threads_.size() < thread_count) {
       const Result<std::vector<SocketAddress>> addresses = add_thread(*families);
       if (!addresses) return addresses.error();
-      options->threads.push_back(
-          {&context.platform.wrap_media_socket(threads_.back()), *addresses});
+      options->threads.push_back({&context.platform.wrap_media_socket(threads_.back()), *addresses,
+                                  add_writer_thread(context)});
     }
     if (const Status status = enable_xdp(context.config.xdp_interface, options->thread_seat_limit);
         !status) {
@@ -195,8 +196,6 @@ class MixerService final : public Service {
     if (Status status = accept_browsers(context, *options); !status) return status;
     tunnel_relay_.start(std::move(tunnel_targets_));
 
-    if (thread_count >= kMixThreadsPerSendThread) add_send_threads(context, *options);
-
     // The first cipher initializes its library, which reads 3 MB of code that no session uses.
     std::ignore = mixer::SessionCipher({});
     platform::release_library_pages();
@@ -209,6 +208,7 @@ class MixerService final : public Service {
       const bool is_pinned = thread_count == cores.size();
       threads_[index].start(context.platform.wrap_mix_loop(mixer_->get_mix_loop(index)), index,
                             is_pinned ? std::vector{cores[index]} : cores);
+      writer_threads_[index].start(fmt::format("save-{}", index));
     }
     if (xdp_program_) check_receive_cores(context.environment.scheduler);
     platform::lower_thread_priority();
@@ -237,16 +237,13 @@ class MixerService final : public Service {
     return browser_listeners_.emplace().start(context, tunnel_targets_);
   }
 
-  void add_send_threads(const ServiceContext& context, mixer::MixerOptions& options) {
-    Transport& transport = store_transport_.emplace(
-        context.platform.get_loop(), threads_.size() / kMixThreadsPerSendThread,
+  mixer::WriterThreadOptions add_writer_thread(const ServiceContext& context) {
+    platform::TransportThread& thread = writer_threads_.emplace_back(
         std::bind_front(&Platform::create_loop_connector, &context.platform),
         context.cluster_secrets);
-    options.create_take_writer = [&transport](Environment environment, auto saved_handler) {
-      return store::create_take_writer({environment.scheduler, environment.random, transport,
-                                        environment.key_value_store, environment.etcd_guard},
-                                       std::move(saved_handler));
-    };
+    return {{thread.get_loop(), writer_random_, thread.get_transport()},
+            std::bind_front(&platform::EventLoop::post_callback, &thread.get_loop()),
+            std::bind_front(&platform::EventLoop::post_callback, &context.platform.get_loop())};
   }
 
   /// Opens the next thread's sockets, and returns their advertised addresses.
@@ -294,7 +291,9 @@ class MixerService final : public Service {
   }
 
   std::unique_ptr<platform::XdpProgram> xdp_program_;
-  std::optional<platform::ThreadedTransport> store_transport_;
+  /// Has no state, so the threads share it.
+  SecureRandom writer_random_;
+  std::deque<platform::TransportThread> writer_threads_;
   std::unique_ptr<mixer::Mixer> mixer_;
   std::deque<platform::MixThread> threads_;
   /// By the port of each thread's first advertised address.

@@ -4,7 +4,6 @@
 
 #include "cluster/keys.h"
 #include "platform/server/cluster_tls.h"
-#include "platform/server/threaded_transport.h"
 #include "platform/test_port_reservation.h"
 
 namespace cuckoo::platform {
@@ -62,9 +61,9 @@ class TlsTransportTest : public testing::Test {
   bool is_frozen = false;
 };
 
-TEST_F(TlsTransportTest, ThreadsKeepEachAddressInOrderAndReturnErrors) {
+TEST_F(TlsTransportTest, KeepsEachAddressInOrderAndReturnsErrors) {
   EchoNode second_server(loop, {kOldSecret});
-  ThreadedTransport transport(loop, 2, create_tcp_connector, {kOldSecret});
+  Transport& transport = client.transport;
   std::vector<std::string> requests;
   std::vector<Transport::Reply> replies;
   for (size_t index = 0; index < 100; ++index) {
@@ -79,8 +78,6 @@ TEST_F(TlsTransportTest, ThreadsKeepEachAddressInOrderAndReturnErrors) {
 
   is_frozen = true;
   EXPECT_FALSE(wait_for(transport.call_method(address, "echo", "", 20ms)));
-  // The destructor does not wait for this reply.
-  transport.call_method(address, "echo", "", 1h);
 }
 
 TEST_F(TlsTransportTest, RefusesANodeOfAnotherProtocolVersion) {

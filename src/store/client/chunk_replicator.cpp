@@ -45,14 +45,10 @@ std::string serialize_request_start(const pb::Chunk& chunk_without_blob, size_t 
 
 }  // namespace
 
-ChunkReplicator::ChunkReplicator(Environment environment, TakeWriter::SavedHandler saved_handler)
-    : environment_(environment),
-      saved_handler_(std::move(saved_handler)),
-      placement_(environment, [this] { update_links(); }) {}
-
-void ChunkReplicator::update_links() {
+void ChunkReplicator::set_map(MapPointer map) {
+  map_ = std::move(map);
   const auto previous_links = std::exchange(links_, {});
-  for (const pb::PlacedStore& store : placement_.get_map()->stores()) {
+  for (const pb::PlacedStore& store : map_->stores()) {
     const auto previous = std::ranges::find(previous_links, store.address(), &StoreLink::address);
     links_.push_back(previous == previous_links.end() ? std::make_shared<StoreLink>() : *previous);
     links_.back()->address = store.address();
@@ -84,8 +80,8 @@ std::deque<ChunkReplicator::ChunkPointer>& ChunkReplicator::prepare_backlog(Pend
 }
 
 bool ChunkReplicator::try_start_attempt(const ChunkPointer& chunk, Time now) {
-  if (!placement_.get_map()) return false;
-  const pb::PlacementGroup& group = get_group(*placement_.get_map(), chunk->room_id);
+  if (!map_) return false;
+  const pb::PlacementGroup& group = get_group(*map_, chunk->room_id);
   const auto is_open = [&](StoreIndex index) {
     const StoreLink& link = *links_[index];
     return now < link.accepting_until && link.window_bytes < link.window_limit;
@@ -208,7 +204,7 @@ void ChunkReplicator::report_saved_chunks(const std::vector<ChunkPointer>& chunk
     release_chunk(*chunk);
   }
   for (const ReceiptRange& range : saved_receipts) saved_frame_count_ += range.count;
-  if (!saved_receipts.empty()) saved_handler_(saved_receipts);
+  if (!saved_receipts.empty()) callbacks_.handle_saved_frames(saved_receipts);
 }
 
 void ChunkReplicator::update_health(StoreLink& link, const pb::AppendResponse& response) {
@@ -219,9 +215,9 @@ void ChunkReplicator::update_health(StoreLink& link, const pb::AppendResponse& r
   link.is_low_on_space = response.is_low_on_space();
   link.uncounted_groups = to_group_set(response.uncounted_groups());
   link.waiting_groups = to_group_set(response.waiting_groups());
-  if (response.map_version() > placement_.get_version() && now >= next_map_fetch_time_) {
+  if (response.map_version() > map_->version() && now >= next_map_fetch_time_) {
     next_map_fetch_time_ = now + kProbeInterval;
-    placement_.fetch_map(link.address);
+    callbacks_.fetch_map(link.address);
   }
 }
 
@@ -302,8 +298,8 @@ void ChunkReplicator::drop_room(RoomId room_id) {
 std::vector<std::string> ChunkReplicator::get_writable_addresses(RoomId room_id,
                                                                  bool excludes_slow) const {
   std::vector<std::string> addresses;
-  if (!placement_.get_map()) return addresses;
-  for (const StoreIndex index : get_replicas(get_group(*placement_.get_map(), room_id))) {
+  if (!map_) return addresses;
+  for (const StoreIndex index : get_replicas(get_group(*map_, room_id))) {
     const StoreLink& link = *links_[index];
     if (!link.is_writable(get_group_index(room_id), environment_.scheduler.now())) continue;
     if (!excludes_slow || !link.is_slow) addresses.push_back(link.address);
@@ -313,8 +309,8 @@ std::vector<std::string> ChunkReplicator::get_writable_addresses(RoomId room_id,
 
 std::vector<std::string> ChunkReplicator::get_full_addresses(RoomId room_id) const {
   std::vector<std::string> addresses;
-  if (!placement_.get_map()) return addresses;
-  for (const StoreIndex index : get_replicas(get_group(*placement_.get_map(), room_id))) {
+  if (!map_) return addresses;
+  for (const StoreIndex index : get_replicas(get_group(*map_, room_id))) {
     if (links_[index]->is_full) addresses.push_back(links_[index]->address);
   }
   return addresses;
@@ -322,7 +318,7 @@ std::vector<std::string> ChunkReplicator::get_full_addresses(RoomId room_id) con
 
 bool ChunkReplicator::has_healthy_quorum(uint32_t group_index, Time now,
                                          bool StoreLink::* defect) const {
-  const auto replicas = get_replicas(placement_.get_map()->groups(group_index));
+  const auto replicas = get_replicas(map_->groups(group_index));
   const size_t healthy_count = std::ranges::count_if(replicas, [&](StoreIndex index) {
     const StoreLink& link = *links_[index];
     return link.is_writable(group_index, now) && (defect == nullptr || !(link.*defect));
@@ -331,16 +327,16 @@ bool ChunkReplicator::has_healthy_quorum(uint32_t group_index, Time now,
 }
 
 bool ChunkReplicator::is_writable(RoomId room_id) const {
-  if (!placement_.get_map()) return false;
+  if (!map_) return false;
   const Time now = environment_.scheduler.now();
-  for (const StoreIndex index : get_replicas(get_group(*placement_.get_map(), room_id))) {
+  for (const StoreIndex index : get_replicas(get_group(*map_, room_id))) {
     links_[index]->needed_until = now + kNeededDuration;
   }
   return has_healthy_quorum(get_group_index(room_id), now, nullptr);
 }
 
 GroupSet ChunkReplicator::get_unusable_groups() const {
-  if (!placement_.get_map()) return ~GroupSet();
+  if (!map_) return ~GroupSet();
   const Time now = environment_.scheduler.now();
   GroupSet groups;
   for (uint32_t group_index = 0; group_index < kGroupCount; ++group_index) {
@@ -348,14 +344,14 @@ GroupSet ChunkReplicator::get_unusable_groups() const {
       const StoreLink& link = *links_[index];
       return link.is_writable(group_index, now) && !link.waiting_groups[group_index];
     };
-    const auto replicas = get_replicas(placement_.get_map()->groups(group_index));
+    const auto replicas = get_replicas(map_->groups(group_index));
     groups[group_index] = std::cmp_less(std::ranges::count_if(replicas, is_usable), kWriteQuorum);
   }
   return groups;
 }
 
 std::string ChunkReplicator::get_refusal_reason() const {
-  if (!placement_.get_map()) return make_no_map_error().message;
+  if (!map_) return make_no_map_error().message;
   const Time now = environment_.scheduler.now();
   const GroupSet unusable_groups = get_unusable_groups();
   if (unusable_groups.all()) return "too few stores accept writes";
@@ -370,21 +366,16 @@ std::string ChunkReplicator::get_refusal_reason() const {
   if (affects_too_many_groups(&StoreLink::is_low_on_space))
     return "the stores are low on disk space";
   if (affects_too_many_groups(&StoreLink::is_slow)) return "the stores' disks are slow";
-  const bool is_behind = std::ranges::any_of(backlog_, [&](const auto& entry) {
-    return now - entry.second.front()->creation_time > kBacklogRefusalAge &&
-           has_healthy_quorum(entry.first, now, nullptr);
-  });
-  return is_behind ? "the stores are behind with saving frames" : "";
+  return "";
 }
 
-void ChunkReplicator::collect_metrics(Metrics& metrics, size_t other_unsaved_bytes) const {
-  metrics.push_back({"cuckoo_writer_saved_frames_total", "Frames synced on two replicas.",
-                     static_cast<double>(saved_frame_count_)});
-  metrics.push_back({"cuckoo_writer_unsaved_bytes", "Bytes of chunks that are not saved yet.",
-                     static_cast<double>(unsaved_bytes_ + other_unsaved_bytes)});
-  metrics.push_back({"cuckoo_writer_failed_attempts_total",
-                     "Attempts in which fewer than two replicas synced a chunk.",
-                     static_cast<double>(failed_attempt_count_)});
+WriterStatus ChunkReplicator::get_status() const {
+  const Time now = environment_.scheduler.now();
+  const bool is_behind = map_ && std::ranges::any_of(backlog_, [&](const auto& entry) {
+                           return now - entry.second.front()->creation_time > kBacklogRefusalAge &&
+                                  has_healthy_quorum(entry.first, now, nullptr);
+                         });
+  return {saved_frame_count_, failed_attempt_count_, unsaved_bytes_, is_behind};
 }
 
 }  // namespace cuckoo::store

@@ -5,8 +5,8 @@
 #include <list>
 
 #include "store/client/blob_format.h"
+#include "store/client/frame_writer.h"
 #include "store/client/quorum.h"
-#include "store/client/take_writer.h"
 
 namespace cuckoo::store {
 
@@ -17,9 +17,13 @@ namespace cuckoo::store {
 class ChunkReplicator {
  public:
   /// How often send_batches() must be called.
-  static constexpr Duration kSendInterval = 50ms;
+  static constexpr Duration kSendInterval = FrameWriter::kSendInterval;
 
-  ChunkReplicator(Environment environment, TakeWriter::SavedHandler saved_handler);
+  /// `callbacks` must outlive this object.
+  ChunkReplicator(WriterEnvironment environment, const WriterCallbacks& callbacks)
+      : environment_(environment), callbacks_(callbacks) {}
+
+  void set_map(MapPointer map);
 
   /// Sets `saved_flag`, unless it is null, once the chunk is saved. A chunk of a high `age` is sent
   /// with the backlog.
@@ -35,7 +39,7 @@ class ChunkReplicator {
   [[nodiscard]] BlobKeys list_saved_chunks(TakeId take_id) const;
   void forget_saved_chunks(TakeId take_id);
 
-  [[nodiscard]] const MapPointer& get_map() const { return placement_.get_map(); }
+  [[nodiscard]] const MapPointer& get_map() const { return map_; }
   /// Addresses of the room's replicas that accept writes. Slow ones are left out if
   /// `excludes_slow`.
   [[nodiscard]] std::vector<std::string> get_writable_addresses(RoomId room_id,
@@ -48,9 +52,9 @@ class ChunkReplicator {
   /// Also has the room's replicas probed at the full rate for a while.
   [[nodiscard]] bool is_writable(RoomId room_id) const;
   [[nodiscard]] GroupSet get_unusable_groups() const;
+  /// Considers the stores' health, and not the backlog.
   [[nodiscard]] std::string get_refusal_reason() const;
-  /// `other_unsaved_bytes` are those of chunks that are yet to be added.
-  void collect_metrics(Metrics& metrics, size_t other_unsaved_bytes) const;
+  [[nodiscard]] WriterStatus get_status() const;
 
  private:
   static constexpr size_t kMaxWindowBytes = 16 << 20;
@@ -123,7 +127,6 @@ class ChunkReplicator {
     }
   };
 
-  void update_links();
   bool try_start_attempt(const ChunkPointer& chunk, Time now);
   void retry_backlog(Time now);
   [[nodiscard]] Duration get_probe_interval(const StoreLink& link, Time now) const;
@@ -139,8 +142,10 @@ class ChunkReplicator {
   /// True if at least two of the group's replicas are writable and free of `defect`, if given.
   bool has_healthy_quorum(uint32_t group_index, Time now, bool StoreLink::* defect) const;
 
-  Environment environment_;
-  TakeWriter::SavedHandler saved_handler_;
+  WriterEnvironment environment_;
+  const WriterCallbacks& callbacks_;
+  /// Null until a map is known.
+  MapPointer map_;
   /// By StoreIndex of the current map.
   std::vector<std::shared_ptr<StoreLink>> links_;
   /// Chunks that wait for an attempt, by placement group. No queue is empty.
@@ -151,7 +156,6 @@ class ChunkReplicator {
   uint64_t saved_frame_count_ = 0;
   uint64_t failed_attempt_count_ = 0;
   Time next_map_fetch_time_ = Time::min();
-  PlacementCache placement_;
 };
 
 }  // namespace cuckoo::store

@@ -13,7 +13,8 @@ void FenceGate::add_chunk(ClaimedChunk chunk) {
 void FenceGate::check_chunks() {
   for (auto entry = held_frames_.begin(); entry != held_frames_.end();) {
     auto& [key, held] = *entry;
-    release_frames(key.first, key.second, held);
+    if (authority_ != nullptr && held.query_id == 0 && !held.chunks.empty())
+      release_frames(key.first, key.second, held);
     entry = held.chunks.empty() ? held_frames_.erase(entry) : std::next(entry);
   }
   if (!waiting_chunks_.empty()) start_round();
@@ -105,24 +106,35 @@ void FenceGate::split_chunk(ClaimedChunk chunk, const CaptureFences& fences) {
   pass_chunk(std::move(chunk));
 }
 
-void FenceGate::release_frames(TakeId take_id, MemberId member_id, HeldFrames& held) {
-  if (authority_ == nullptr || !authority_->resolve_fence(take_id, member_id, held.fence_number))
-    return;
-  std::map<uint64_t, std::optional<protocol::CapturePermit>> permits;
+Detached FenceGate::release_frames(TakeId take_id, MemberId member_id, HeldFrames& held) {
+  CaptureAuthority::Query query{take_id, member_id, held.fence_number};
+  for (const ClaimedChunk& chunk : held.chunks) {
+    for (const FrameRun& run : chunk.runs) query.instance_ids.insert(run.claim.instance_id);
+  }
+  // Chunks that are held later can be under a higher fence, and wait for the next query.
+  size_t chunk_count = held.chunks.size();
+  const uint64_t query_id = held.query_id = ++last_query_id_;
+  auto answer = authority_->resolve_fence(std::move(query));
+  const std::optional<CaptureAuthority::Permits> permits = co_await answer;
+  // Otherwise the room was dropped, and `held` with it.
+  const auto entry = held_frames_.find({take_id, member_id});
+  if (entry == held_frames_.end() || entry->second.query_id != query_id) co_return;
+  held.query_id = 0;
+  if (!permits) co_return;
   const auto is_permitted = [&](const FrameRun& run, Stamp stamp) {
-    const auto [entry, is_new] = permits.try_emplace(run.claim.instance_id);
-    auto& [instance_id, permit] = *entry;
-    if (is_new) permit = authority_->find_permit(take_id, member_id, instance_id);
-    if (!permit) return false;
-    const std::optional<int64_t> tick = permit->find_capture_tick(stamp);
-    return tick && permit->allows_tick(*tick);
+    const auto permit = permits->find(run.claim.instance_id);
+    if (permit == permits->end()) return false;
+    const std::optional<int64_t> tick = permit->second.find_capture_tick(stamp);
+    return tick && permit->second.allows_tick(*tick);
   };
   bool has_dropped_frame = false;
-  for (const ClaimedChunk& chunk : std::exchange(held.chunks, {})) {
+  for (; chunk_count > 0; --chunk_count, held.chunks.pop_front()) {
+    const ClaimedChunk& chunk = held.chunks.front();
     ClaimedChunk permitted = chunk.select_frames(chunk.chunk.id(), is_permitted);
     has_dropped_frame |= permitted.count_frames() < chunk.count_frames();
     pass_chunk(std::move(permitted));
   }
+  replicator_.flush_batches();
   if (has_dropped_frame) authority_->report_dropped_frames(take_id.room_id);
 }
 

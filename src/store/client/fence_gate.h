@@ -19,10 +19,10 @@ namespace cuckoo::store {
 /// has the fence's number, and are then filtered by its permit. The others go on at once.
 class FenceGate {
  public:
-  FenceGate(Environment environment, ChunkReplicator& replicator)
-      : environment_(environment), replicator_(replicator) {}
+  /// `authority` may be null.
+  FenceGate(WriterEnvironment environment, ChunkReplicator& replicator, CaptureAuthority* authority)
+      : environment_(environment), replicator_(replicator), authority_(authority) {}
 
-  void set_authority(CaptureAuthority& authority) { authority_ = &authority; }
   void add_chunk(ClaimedChunk chunk);
   /// Reads the fences for the chunks that wait, and decides on held frames. Call it at every send.
   void check_chunks();
@@ -64,6 +64,8 @@ class FenceGate {
   struct HeldFrames {
     uint32_t fence_number = 0;
     std::deque<ClaimedChunk> chunks;
+    /// Of the query that the authority has not answered, or 0.
+    uint64_t query_id = 0;
   };
 
   void start_round();
@@ -72,12 +74,13 @@ class FenceGate {
   void apply_answer(TakeCheck& check, const Voter& voter,
                     const pb::ReadCaptureFencesResponse::Entry* answer);
   void split_chunk(ClaimedChunk chunk, const CaptureFences& fences);
-  void release_frames(TakeId take_id, MemberId member_id, HeldFrames& held);
+  Detached release_frames(TakeId take_id, MemberId member_id, HeldFrames& held);
   void pass_chunk(ClaimedChunk chunk);
 
-  Environment environment_;
+  WriterEnvironment environment_;
   ChunkReplicator& replicator_;
-  CaptureAuthority* authority_ = nullptr;
+  CaptureAuthority* const authority_;
+  uint64_t last_query_id_ = 0;
   std::map<TakeId, std::vector<ClaimedChunk>> waiting_chunks_;
   std::list<Round> rounds_;
   std::map<std::pair<TakeId, MemberId>, HeldFrames> held_frames_;

@@ -19,13 +19,12 @@ Transport::Reply StoreTransport::call_with_parts(const std::string& address,
                                                  const std::string& method,
                                                  const RequestParts& parts, Duration timeout) {
   const size_t prefix_size = address.rfind(kNodeIdSeparator) + 1;
-  return environment_.transport.call_with_parts(
-      address.substr(prefix_size), address.substr(0, prefix_size) + method, parts, timeout);
+  return transport_.call_with_parts(address.substr(prefix_size),
+                                    address.substr(0, prefix_size) + method, parts, timeout);
 }
 
 void StoreTransport::set_method_handler(const std::string& method, Handler handler) {
-  environment_.transport.set_method_handler(node_id_ + kNodeIdSeparator + method,
-                                            std::move(handler));
+  transport_.set_method_handler(node_id_ + kNodeIdSeparator + method, std::move(handler));
 }
 
 }  // namespace cuckoo::store

@@ -13,12 +13,16 @@ class StoreTransport final : public Transport {
  public:
   /// `node_id` is needed only to register handlers.
   explicit StoreTransport(Environment environment, std::string node_id = "")
-      : environment_(environment), node_id_(std::move(node_id)) {}
+      : transport_(environment.transport),
+        environment_(environment),
+        node_id_(std::move(node_id)) {}
+  /// For calls only, without get_environment().
+  explicit StoreTransport(Transport& transport) : transport_(transport) {}
 
   /// The constructor's environment with this transport.
   Environment get_environment() {
-    return {environment_.scheduler, environment_.random, *this, environment_.key_value_store,
-            environment_.etcd_guard};
+    const Environment& base = environment_.value();
+    return {base.scheduler, base.random, *this, base.key_value_store, base.etcd_guard};
   }
 
   Reply call_method(const std::string& address, const std::string& method, std::string request,
@@ -28,7 +32,8 @@ class StoreTransport final : public Transport {
   void set_method_handler(const std::string& method, Handler handler) override;
 
  private:
-  Environment environment_;
+  Transport& transport_;
+  std::optional<Environment> environment_;
   std::string node_id_;
 };
 

@@ -1,57 +1,18 @@
 #include "store/client/take_writer.h"
 
-#include <boost/container/small_vector.hpp>
-#include <boost/unordered/unordered_flat_map.hpp>
 #include <map>
 
-#include "base/check.h"
 #include "protocol/mixer_rpc.pb.h"
-#include "store/client/blob_format.h"
-#include "store/client/chunk_replicator.h"
+#include "store/client/chunking_frame_writer.h"
 #include "store/client/description_changes.h"
 #include "store/client/etcd_confirmation.h"
-#include "store/client/fence_gate.h"
 #include "store/client/fence_write.h"
-#include "store/client/store_transport.h"
-#include "store/client/take_state.h"
+#include "store/client/placement_cache.h"
 
 namespace cuckoo::store {
 namespace {
 
-/// A room's chunks close once in each cycle of this many sends, so a chunk spans 200 ms.
-constexpr size_t kSendsPerCycle = 4;
-/// Each send wakes the stores, so a mixer with few rooms uses only the first sends of a cycle.
-constexpr size_t kMinRoomsPerSend = 32;
-/// With more rooms than that, chunks span 400 ms, which halves what they cost besides their bytes.
-constexpr size_t kSendsPerBusyCycle = 8;
 constexpr Duration kSealCallTimeout = 8s;
-/// A declaration has no audio.
-constexpr protocol::CaptureClaim kUnfenceableClaim{.fence_number = UINT32_MAX};
-/// A member fills this many chunks at once without a charge: one live, and one of late frames.
-constexpr ptrdiff_t kRegularChunkCount = 2;
-
-/// The chunks of one block, of which the newest is being filled. They get consecutive ids, which
-/// keeps the take's chunk list short.
-struct ChunkStream {
-  [[nodiscard]] bool is_empty() const { return blob == start_blob(); }
-
-  uint32_t take_number = 0;
-  BlobKey key;
-  std::string blob;
-  /// Every frame searches them, so they are stored inline.
-  boost::container::small_vector<FrameRun, kMaxSeats> members;
-  /// The chunk's runs that precede those in `members`.
-  std::vector<FrameRun> earlier_runs;
-  std::vector<pb::TakeState::User> users;
-  /// Becomes true, and then null, once a chunk that lists all of `users` is saved.
-  std::shared_ptr<bool> are_users_saved;
-};
-
-struct RoomStreams {
-  boost::container::small_vector<ChunkStream, 1> streams;
-  /// The cycle in which the chunks close next.
-  uint64_t due_cycle = 0;
-};
 
 /// The flag expires if the replicator drops the chunk.
 bool is_chunk_pending(const std::weak_ptr<bool>& saved_flag) {
@@ -64,45 +25,28 @@ class ChunkingTakeWriter final : public TakeWriter {
   ChunkingTakeWriter(Environment environment, SavedHandler saved_handler)
       : transport_(environment),
         environment_(transport_.get_environment()),
-        replicator_(environment_, std::move(saved_handler)) {
+        frame_writer_(
+            {environment.scheduler, environment.random, environment.transport},
+            {std::move(saved_handler), std::bind_front(&ChunkingTakeWriter::resolve_user_id, this),
+             std::bind_front(&ChunkingTakeWriter::fetch_map, this)}) {
     send_periodically();
   }
 
-  void set_capture_authority(CaptureAuthority& authority) override {
-    gate_.set_authority(authority);
+  void set_other_writers(FrameWriterSet& writers) override {
+    other_writers_ = &writers;
+    if (placement_.get_map()) writers.set_map(placement_.get_map());
   }
+
+  void fetch_map(const std::string& address) override { placement_.fetch_map(address); }
 
   void append_frame(RoomId room_id, MemberId member_id, Stamp stamp, ByteSpan payload,
                     uint64_t receipt, protocol::CaptureClaim claim) override {
-    CUCKOO_CHECK(payload.size() <= kMaxPayloadBytes);
-    ChunkStream* const open_stream = get_stream(room_id, member_id, stamp);
-    if (open_stream == nullptr) return;
-    ChunkStream& stream = *open_stream;
-    append_chunk_frame(stream.blob, {member_id, stamp.frame_index, as_string_view(payload)});
-    auto member = std::ranges::find(stream.members, member_id, &FrameRun::member_id);
-    if (member == stream.members.end()) {
-      member = stream.members.insert(member, {member_id});
-      add_users(room_id, stream);
-    }
-    if (member->receipts.get_end() != receipt || member->claim != claim) {
-      if (member->receipts.count != 0) stream.earlier_runs.push_back(*member);
-      *member = {member_id, claim, {receipt}};
-    }
-    ++member->receipts.count;
-    if (is_chunk_full(stream.blob)) close_chunk(room_id, stream);
+    frame_writer_.append_frame(room_id, member_id, stamp, payload, receipt, claim);
   }
 
   void append_declaration(TakeId take_id, MemberId member_id,
                           const pb::CaptureDeclaration& declaration, uint64_t receipt) override {
-    if (!try_charge_blob(take_id, member_id)) return;
-    pb::Participant participant;
-    participant.set_member_id(member_id);
-    participant.set_user_id(resolve_user_id(take_id.room_id, member_id));
-    *participant.add_declarations() = declaration;
-    // It shares a request with the member's last frames.
-    gate_.add_chunk({encode_participant_blob(take_id, participant),
-                     {FrameRun{member_id, kUnfenceableClaim, {receipt, 1}}}});
-    urgent_room_ids_.push_back(take_id.room_id);
+    frame_writer_.append_declaration(take_id, member_id, declaration, receipt);
   }
 
   void save_description(const pb::TakeDescription& description) override {
@@ -138,21 +82,21 @@ class ChunkingTakeWriter final : public TakeWriter {
   void release_room(RoomId room_id) override {
     description_changes_.remove_room(room_id);
     description_saved_flags_.erase(room_id);
-    rooms_.erase(room_id);
     last_sealer_addresses_.erase(room_id);
-    charged_blob_counts_.erase(charged_blob_counts_.lower_bound({room_id, 0}),
-                               charged_blob_counts_.upper_bound({room_id, UINT32_MAX}));
-    gate_.drop_room(room_id);
-    replicator_.drop_room(room_id);
+    frame_writer_.release_room(room_id);
+    if (other_writers_ != nullptr) other_writers_->release_room(room_id);
   }
 
   Future<Status> seal_take(pb::TakeDescription description) override {
     const RoomId room_id = description.room_id();
+    const TakeId take_id{room_id, description.number()};
+    BlobKeys other_keys;
+    if (other_writers_ != nullptr) other_keys = co_await other_writers_->list_saved_chunks(take_id);
     std::vector<std::string> addresses = replicator_.get_writable_addresses(room_id, true);
     if (addresses.empty()) addresses = replicator_.get_writable_addresses(room_id, false);
     if (addresses.empty()) addresses = replicator_.get_full_addresses(room_id);
     if (addresses.empty()) {
-      co_await environment_.scheduler.sleep_for(ChunkReplicator::kSendInterval);
+      co_await environment_.scheduler.sleep_for(FrameWriter::kSendInterval);
       co_return Error{ErrorCode::kUnavailable, "none of the take's replicas accepts writes"};
     }
     std::string address = get_preferred_sealer(*replicator_.get_map(), room_id).address();
@@ -162,17 +106,16 @@ class ChunkingTakeWriter final : public TakeWriter {
       address = addresses[environment_.random.draw_index(addresses.size())];
     }
     last_address = address;
-    const TakeId take_id{room_id, description.number()};
     pb::SealRequest request;
     *request.mutable_acknowledged_chunks() =
-        encode_blob_runs(replicator_.list_saved_chunks(take_id));
+        encode_blob_runs(unite_keys(frame_writer_.list_saved_chunks(take_id), other_keys));
     *request.mutable_description() = std::move(description);
     const auto response =
         co_await environment_.transport.call<pb::Empty>(address, request, kSealCallTimeout);
     if (!response) co_return response.error();
     last_sealer_addresses_.erase(room_id);
-    charged_blob_counts_.erase(take_id);
-    replicator_.forget_saved_chunks(take_id);
+    frame_writer_.forget_take(take_id);
+    if (other_writers_ != nullptr) other_writers_->forget_take(take_id);
     co_return Status();
   }
 
@@ -183,125 +126,48 @@ class ChunkingTakeWriter final : public TakeWriter {
     return replicator_.get_unusable_groups();
   }
   [[nodiscard]] std::string get_refusal_reason() const override {
-    return replicator_.get_refusal_reason();
+    std::string reason = replicator_.get_refusal_reason();
+    if (reason.empty() && add_other_statuses(replicator_.get_status()).is_behind)
+      return "the stores are behind with saving frames";
+    return reason;
   }
   void collect_metrics(Metrics& metrics) const override {
-    replicator_.collect_metrics(metrics, gate_.count_bytes());
+    const WriterStatus status = add_other_statuses(frame_writer_.get_status());
+    metrics.push_back({"cuckoo_writer_saved_frames_total", "Frames synced on two replicas.",
+                       static_cast<double>(status.saved_frame_count)});
+    metrics.push_back({"cuckoo_writer_unsaved_bytes", "Bytes of chunks that are not saved yet.",
+                       static_cast<double>(status.unsaved_bytes)});
+    metrics.push_back({"cuckoo_writer_failed_attempts_total",
+                       "Attempts in which fewer than two replicas synced a chunk.",
+                       static_cast<double>(status.failed_attempt_count)});
   }
 
  private:
-  bool try_charge_blob(TakeId take_id, MemberId member_id) {
-    uint32_t& blob_count = charged_blob_counts_[take_id][member_id];
-    if (blob_count == kMaxBlobsPerMember) return false;
-    ++blob_count;
-    return true;
+  [[nodiscard]] WriterStatus add_other_statuses(WriterStatus status) const {
+    if (other_writers_ != nullptr) status += other_writers_->get_status();
+    return status;
   }
 
-  /// Returns null if the frame needs a chunk that the member's quota does not cover.
-  ChunkStream* get_stream(RoomId room_id, MemberId member_id, Stamp stamp) {
-    auto& streams = rooms_[room_id].streams;
-    const TakeId take_id{room_id, stamp.take_number};
-    BlobKey key{stamp.segment, stamp.frame_index / kBlockFrames};
-    const auto has_own_frame = [&](const ChunkStream& stream) {
-      const auto member = std::ranges::find(stream.members, member_id, &FrameRun::member_id);
-      return member != stream.members.end() && member->receipts.count != 0;
-    };
-    for (ChunkStream& stream : streams) {
-      if (!stream.key.has_same_block(key) || stream.take_number != stamp.take_number) continue;
-      const bool is_regular = std::ssize(streams) <= kRegularChunkCount || !stream.is_empty() ||
-                              std::ranges::count_if(streams, has_own_frame) < kRegularChunkCount;
-      return is_regular || try_charge_blob(take_id, member_id) ? &stream : nullptr;
-    }
-    if (!try_charge_blob(take_id, member_id)) return nullptr;
-    key.id = environment_.random() >> 1;
-    return &streams.emplace_back(ChunkStream{stamp.take_number, key, start_blob()});
-  }
-
-  void add_users(RoomId room_id, ChunkStream& stream) const {
-    for (const FrameRun& member : stream.members) {
-      if (std::ranges::count(stream.users, member.member_id, &pb::TakeState::User::member_id) != 0)
-        continue;
-      const std::string user_id = resolve_user_id(room_id, member.member_id);
-      if (user_id.empty()) continue;
-      pb::TakeState::User& user = stream.users.emplace_back();
-      user.set_member_id(member.member_id);
-      user.set_user_hash(hash_user_id(user_id));
-      stream.are_users_saved = std::make_shared<bool>(false);
-    }
-  }
-
-  void close_chunk(RoomId room_id, ChunkStream& stream) {
-    if (stream.is_empty()) return;
-    if (stream.users.size() < stream.members.size()) add_users(room_id, stream);
-    // The frames stay in this buffer until they are saved. The next chunk has a similar size.
-    const size_t expected_size = stream.blob.size() + stream.blob.size() / 4;
-    pb::Chunk chunk = finish_chunk(std::exchange(stream.blob, start_blob()),
-                                   {room_id, stream.take_number}, stream.key);
-    stream.blob.reserve(expected_size);
-    ++stream.key.id;
-    if (stream.are_users_saved && *stream.are_users_saved) stream.are_users_saved.reset();
-    if (stream.are_users_saved)
-      chunk.mutable_users()->Add(stream.users.begin(), stream.users.end());
-    ClaimedChunk claimed{.chunk = std::move(chunk), .saved_flag = stream.are_users_saved};
-    for (const FrameRun& run : std::exchange(stream.earlier_runs, {})) claimed.runs.push_back(run);
-    for (FrameRun& member : stream.members) {
-      if (member.receipts.count != 0) claimed.runs.push_back(member);
-      member.receipts = {};
-    }
-    gate_.add_chunk(std::move(claimed));
-  }
-
-  void close_urgent_chunks() {
-    for (const RoomId room_id : std::exchange(urgent_room_ids_, {})) {
-      const auto room = rooms_.find(room_id);
-      if (room == rooms_.end()) continue;
-      for (ChunkStream& stream : room->second.streams) close_chunk(room_id, stream);
-    }
-  }
-
-  /// Closes an equal share of the rooms in each send. Taking them in the order of their ids keeps
-  /// a placement group's rooms together, so that its replicas get few, large requests.
-  void close_due_chunks(uint64_t cycle, size_t remaining_send_count) {
-    std::vector<RoomId> room_ids;
-    for (const auto& [room_id, room] : rooms_) {
-      if (room.due_cycle <= cycle) room_ids.push_back(room_id);
-    }
-    std::ranges::sort(room_ids);
-    const size_t share = std::max(room_ids.size() / remaining_send_count, kMinRoomsPerSend);
-    room_ids.resize(std::min(room_ids.size(), share));
-    for (const RoomId room_id : room_ids) {
-      auto& [streams, due_cycle] = rooms_.at(room_id);
-      due_cycle = cycle + 1;
-      const auto is_idle = std::mem_fn(&ChunkStream::is_empty);
-      streams.erase(std::remove_if(streams.begin(), streams.end(), is_idle), streams.end());
-      for (ChunkStream& stream : streams) close_chunk(room_id, stream);
-      if (streams.empty()) rooms_.erase(room_id);
-    }
+  void publish_map() {
+    frame_writer_.set_map(placement_.get_map());
+    if (other_writers_ != nullptr) other_writers_->set_map(placement_.get_map());
   }
 
   Detached send_periodically() {
-    for (uint64_t cycle = 0;; ++cycle) {
-      size_t send_count = rooms_.size() > kMinRoomsPerSend ? kSendsPerBusyCycle : kSendsPerCycle;
-      for (; send_count > 0; --send_count) {
-        co_await environment_.scheduler.sleep_for(ChunkReplicator::kSendInterval);
-        close_due_chunks(cycle, send_count);
-        close_urgent_chunks();
-        gate_.check_chunks();
-        replicator_.send_batches();
-      }
+    while (true) {
+      co_await environment_.scheduler.sleep_for(FrameWriter::kSendInterval);
+      frame_writer_.send_chunks();
     }
   }
 
   StoreTransport transport_;
   Environment environment_;
-  ChunkReplicator replicator_;
-  FenceGate gate_{environment_, replicator_};
+  ChunkingFrameWriter frame_writer_;
+  ChunkReplicator& replicator_ = frame_writer_.get_replicator();
+  FrameWriterSet* other_writers_ = nullptr;
+  PlacementCache placement_{environment_, [this] { publish_map(); }};
   DescriptionChanges description_changes_;
   std::map<RoomId, std::vector<std::weak_ptr<bool>>> description_saved_flags_;
-  boost::unordered_flat_map<RoomId, RoomStreams> rooms_;
-  std::map<TakeId, std::map<MemberId, uint32_t>> charged_blob_counts_;
-  /// Their chunks close at the next send.
-  std::vector<RoomId> urgent_room_ids_;
   /// For rooms whose last seal is in progress or has failed.
   std::map<RoomId, std::string> last_sealer_addresses_;
 };

@@ -1,64 +1,36 @@
 #pragma once
 
-#include <memory>
-#include <span>
-
-#include "base/bytes.h"
-#include "base/frame.h"
-#include "base/ids.h"
 #include "base/metrics.h"
-#include "base/receipt_range.h"
-#include "cluster/environment.h"
-#include "protocol/capture_permit.h"
-#include "protocol/records.pb.h"
-#include "store/client/placement_map.h"
+#include "store/client/frame_writer.h"
 
 namespace cuckoo::store {
 
-/// What a TakeWriter asks its mixer about frames whose claim is below a capture fence. No method
-/// may call the writer.
-class CaptureAuthority {
+/// FrameWriters on other threads. Each function is that of the writer which has the room, or of
+/// all.
+class FrameWriterSet {
  public:
-  virtual ~CaptureAuthority() = default;
+  virtual ~FrameWriterSet() = default;
 
-  /// True if the room's record has the member's fence `number`, or the take admits no more frames.
-  /// Otherwise a primary starts to lift the fence.
-  virtual bool resolve_fence(TakeId take_id, MemberId member_id, uint32_t number) = 0;
-  /// Returns nothing if the take admits no more frames.
-  [[nodiscard]] virtual std::optional<protocol::CapturePermit> find_permit(
-      TakeId take_id, MemberId member_id, uint64_t instance_id) const = 0;
-  /// Frames that their permit does not allow will never be acknowledged.
-  virtual void report_dropped_frames(RoomId room_id) = 0;
+  virtual void set_map(const MapPointer& map) = 0;
+  virtual void release_room(RoomId room_id) = 0;
+  virtual Future<BlobKeys> list_saved_chunks(TakeId take_id) = 0;
+  virtual void forget_take(TakeId take_id) = 0;
+  [[nodiscard]] virtual WriterStatus get_status() const = 0;
 };
 
-/// The mixer's side of the take store: packs frames into chunks, replicates them and seals takes.
-class TakeWriter {
+/// The mixer's side of the take store: describes, fences and seals takes, and tracks the stores'
+/// health. It can save frames too, but has no CaptureAuthority: a mixer gives those to other
+/// writers.
+class TakeWriter : public FrameSink {
  public:
-  /// Receives the receipts of frames that are now synced on two replicas.
-  using SavedHandler = std::function<void(std::span<const ReceiptRange> receipts)>;
-  /// Returns the user id of a room's member, or an empty string if it is unknown.
-  using UserIdResolver = std::function<std::string(RoomId, MemberId)>;
-
-  virtual ~TakeWriter() = default;
-
-  /// Chunks carry a hash of each member's user id, so that erasure by user does not depend on etcd.
+  /// As in WriterCallbacks.
   void set_user_id_resolver(UserIdResolver resolver) { user_id_resolver_ = std::move(resolver); }
 
-  /// Without one, fenced frames are held until their room is released.
-  virtual void set_capture_authority(CaptureAuthority& authority) = 0;
-
-  /// Retries until the frame is saved, its take is deleted or its room is released. The caller
-  /// bounds memory: it has at most 60 s of frames unsaved per singer. A frame can be appended any
-  /// number of times, here and on other mixers, in any order, and after the take's seal. Frames and
-  /// declarations that would add more than kMaxBlobsPerMember blobs are dropped, and never
-  /// acknowledged. If the stores have a capture fence above `claim`, the CaptureAuthority decides.
-  virtual void append_frame(RoomId room_id, MemberId member_id, Stamp stamp, ByteSpan payload,
-                            uint64_t receipt, protocol::CaptureClaim claim) = 0;
-
-  /// Saves the declaration like a frame. It ends a singer's part of the take, so the room's frames
-  /// are sent without the usual delay.
-  virtual void append_declaration(TakeId take_id, MemberId member_id,
-                                  const pb::CaptureDeclaration& declaration, uint64_t receipt) = 0;
+  /// From now on, `writers` get the placement map and released rooms, and count in seals, refusals
+  /// and metrics.
+  virtual void set_other_writers(FrameWriterSet& /*writers*/) {}
+  /// Adopts the placement map of the store at `address` if it is newer.
+  virtual void fetch_map(const std::string& /*address*/) {}
 
   /// Saves what has changed since the last call for this take, so that the stores can describe it
   /// if no mixer seals it. Does nothing once the take is sealing.
@@ -75,12 +47,9 @@ class TakeWriter {
   /// Succeeds if etcd has all that two of the room's replicas have seen of it, and so is no backup.
   virtual Future<Status> confirm_etcd(RoomId room_id) = 0;
 
-  /// Drops the room's unsaved frames, which its clients resend to the new primary.
-  virtual void release_room(RoomId room_id) = 0;
-
   /// Makes one attempt, of bounded duration, to finish the take. Idempotent, and safe when several
   /// mixers call it at once with different descriptions: one timeline wins, and the participants
-  /// are merged. Declares the chunks that this writer has reported as saved.
+  /// are merged. Declares the chunks that the writers have reported as saved.
   virtual Future<Status> seal_take(pb::TakeDescription description) = 0;
 
   /// True if two of the room's replicas accept writes from this node, whether or not it is
