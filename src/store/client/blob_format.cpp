@@ -4,6 +4,7 @@
 #include <isa-l/crc.h>
 
 #include <algorithm>
+#include <boost/endian/arithmetic.hpp>
 
 #include "base/frame.h"
 #include "protocol/crypto.h"
@@ -22,11 +23,15 @@ uint32_t extend_crc32c(uint32_t state, std::string_view bytes) {
 }
 
 uint32_t compute_checksum(std::string_view bytes, TakeId take_id, BlobKey key) {
-  std::string name;
-  name.reserve(kEncodedTakeIdBytes + sizeof(BlobKey));
-  append_take_id(name, take_id);
-  append_blob_key(name, key);
-  return ~extend_crc32c(extend_crc32c(UINT32_MAX, name), bytes);
+  // As append_take_id() and append_blob_key(), without an allocation.
+  const struct {
+    boost::endian::big_uint64_t room_id;
+    boost::endian::big_uint32_t take_number, segment, block_index;
+    boost::endian::big_uint64_t id;
+  } name{take_id.room_id, take_id.number, key.segment, key.block_index, key.id};
+  static_assert(sizeof name == kEncodedTakeIdBytes + sizeof(BlobKey));
+  const std::string_view name_bytes(reinterpret_cast<const char*>(&name), sizeof name);
+  return ~extend_crc32c(extend_crc32c(UINT32_MAX, name_bytes), bytes);
 }
 
 bool parse_frames(std::string_view body, uint32_t block_index, std::vector<ChunkFrame>& frames) {

@@ -9,8 +9,9 @@ namespace {
 
 /// A window grows by half per round trip while answers take less than this.
 constexpr Duration kMaxGrowthLatency = kAppendTimeout / 3;
-/// A request is copied several times, which is cheap while all copies fit in the CPU's cache.
+/// A request is encrypted and then copied, which is cheap while it fits in the CPU's cache.
 constexpr size_t kMaxBatchBytes = 256 << 10;
+constexpr size_t kTypicalBatchChunkCount = 28;
 constexpr size_t kMinWindowBytes = 96 << 10;
 constexpr Duration kProbeInterval = 350ms;
 /// A store that has answered nothing this long after a probe is sent probes only.
@@ -36,11 +37,16 @@ void append_field_start(std::string& output, uint8_t field_number, size_t size) 
 
 /// Returns the bytes that form an AppendRequest with `chunk` alone when its blob follows them.
 std::string serialize_request_start(const pb::Chunk& chunk_without_blob, size_t blob_size) {
-  std::string fields = chunk_without_blob.SerializeAsString();
-  append_field_start(fields, pb::Chunk::kBlobFieldNumber, blob_size);
+  using google::protobuf::io::CodedOutputStream;
+  constexpr size_t kMaxFieldStartBytes = 6;
+  const size_t fields_size = chunk_without_blob.ByteSizeLong();
   std::string bytes;
-  append_field_start(bytes, pb::AppendRequest::kChunksFieldNumber, fields.size() + blob_size);
-  return bytes + fields;
+  bytes.reserve(fields_size + 2 * kMaxFieldStartBytes);
+  append_field_start(bytes, pb::AppendRequest::kChunksFieldNumber,
+                     fields_size + 1 + CodedOutputStream::VarintSize64(blob_size) + blob_size);
+  chunk_without_blob.AppendToString(&bytes);
+  append_field_start(bytes, pb::Chunk::kBlobFieldNumber, blob_size);
+  return bytes;
 }
 
 }  // namespace
@@ -56,18 +62,19 @@ void ChunkReplicator::set_map(MapPointer map) {
   }
 }
 
-void ChunkReplicator::add_chunk(pb::Chunk chunk, std::vector<ReceiptRange> receipts,
+void ChunkReplicator::add_chunk(pb::Chunk chunk, const ChunkReceipts& receipts,
                                 std::shared_ptr<bool> saved_flag, Duration age) {
   const auto pending = std::make_shared<PendingChunk>();
   pending->room_id = chunk.room_id();
   pending->name = {chunk.take_number(), {chunk.segment(), chunk.block_index(), chunk.id()}};
   pending->creation_time = environment_.scheduler.now() - age;
-  pending->receipts = std::move(receipts);
+  pending->receipts = receipts;
   pending->saved_flag = std::move(saved_flag);
-  pending->blob = std::make_shared<std::string>(std::exchange(*chunk.mutable_blob(), {}));
-  pending->request_start =
-      std::make_shared<std::string>(serialize_request_start(chunk, pending->blob->size()));
-  pending->byte_count = pending->request_start->size() + pending->blob->size();
+  std::string blob = std::exchange(*chunk.mutable_blob(), {});
+  std::string request_start = serialize_request_start(chunk, blob.size());
+  pending->byte_count = request_start.size() + blob.size();
+  pending->bytes =
+      std::make_shared<ChunkBytes>(blob_pool_, std::move(request_start), std::move(blob));
   unsaved_bytes_ += pending->byte_count;
   if (age > kMaxLiveChunkAge || !try_start_attempt(pending, environment_.scheduler.now()))
     prepare_backlog(*pending).push_back(pending);
@@ -75,7 +82,7 @@ void ChunkReplicator::add_chunk(pb::Chunk chunk, std::vector<ReceiptRange> recei
 
 std::deque<ChunkReplicator::ChunkPointer>& ChunkReplicator::prepare_backlog(PendingChunk& chunk) {
   // The copy has no spare capacity, for which the mixer's memory cap does not allow.
-  chunk.blob = std::make_shared<std::string>(*chunk.blob);
+  chunk.bytes = std::make_shared<ChunkBytes>(*chunk.bytes);
   return backlog_[get_group_index(chunk.room_id)];
 }
 
@@ -95,8 +102,14 @@ bool ChunkReplicator::try_start_attempt(const ChunkPointer& chunk, Time now) {
     if (!is_open(index)) continue;
     StoreLink& link = *links_[index];
     ++chunk->call_count;
+    if (link.next_batch.chunks.empty()) {
+      link.next_batch.chunks.reserve(kTypicalBatchChunkCount);
+      link.next_batch.parts.reserve(1 + 2 * kTypicalBatchChunkCount);
+      link.next_batch.header.mutable_group_epochs()->Reserve(kTypicalBatchChunkCount);
+    }
     link.next_batch.chunks.push_back(chunk);
-    link.next_batch.parts.insert(link.next_batch.parts.end(), {chunk->request_start, chunk->blob});
+    link.next_batch.parts.emplace_back(chunk->bytes, &chunk->bytes->request_start);
+    link.next_batch.parts.emplace_back(chunk->bytes, &chunk->bytes->blob);
     link.next_batch.header.add_group_epochs(group.epoch());
     link.next_batch.byte_count += chunk->byte_count;
     link.window_bytes += chunk->byte_count;
@@ -187,6 +200,7 @@ Detached ChunkReplicator::send_batch(std::shared_ptr<StoreLink> link, Batch batc
   const auto acknowledgement = std::make_shared<const Acknowledgement>(
       link->node_id, std::move(*response.mutable_process_numbers()));
   std::vector<ChunkPointer> saved_chunks;
+  saved_chunks.reserve(chunks.size());
   for (size_t index = 0; index < chunks.size(); ++index) {
     const auto outcome = is_answered ? response.outcomes(index) : pb::APPEND_UNCOUNTED;
     if (apply_outcome(chunks[index], outcome, acknowledgement))
@@ -197,6 +211,7 @@ Detached ChunkReplicator::send_batch(std::shared_ptr<StoreLink> link, Batch batc
 
 void ChunkReplicator::report_saved_chunks(const std::vector<ChunkPointer>& chunks) {
   std::vector<ReceiptRange> saved_receipts;
+  saved_receipts.reserve(chunks.size() * kMaxSeats);
   for (const ChunkPointer& chunk : chunks) {
     saved_receipts.insert(saved_receipts.end(), chunk->receipts.begin(), chunk->receipts.end());
     if (chunk->saved_flag) *chunk->saved_flag = true;
@@ -223,7 +238,7 @@ void ChunkReplicator::update_health(StoreLink& link, const pb::AppendResponse& r
 
 bool ChunkReplicator::apply_outcome(const ChunkPointer& chunk, pb::AppendOutcome outcome,
                                     const AcknowledgementPointer& acknowledgement) {
-  if (!chunk->blob) return false;
+  if (!chunk->bytes) return false;
   --chunk->call_count;
   if (outcome == pb::APPEND_REFUSED) chunk->is_refused = true;
   if (outcome == pb::APPEND_SYNCED) {
@@ -257,7 +272,7 @@ bool ChunkReplicator::apply_outcome(const ChunkPointer& chunk, pb::AppendOutcome
 
 void ChunkReplicator::release_chunk(PendingChunk& chunk) {
   unsaved_bytes_ -= std::exchange(chunk.byte_count, 0);
-  chunk.request_start = chunk.blob = nullptr;
+  chunk.bytes = nullptr;
 }
 
 BlobKeys ChunkReplicator::list_saved_chunks(TakeId take_id) const {

@@ -4,7 +4,8 @@
 #include <deque>
 #include <list>
 
-#include "store/client/blob_format.h"
+#include "store/client/blob_pool.h"
+#include "store/client/claimed_chunk.h"
 #include "store/client/frame_writer.h"
 #include "store/client/quorum.h"
 
@@ -24,11 +25,13 @@ class ChunkReplicator {
       : environment_(environment), callbacks_(callbacks) {}
 
   void set_map(MapPointer map);
+  /// It gets the blobs of saved chunks.
+  BlobPool& get_blob_pool() { return *blob_pool_; }
 
   /// Sets `saved_flag`, unless it is null, once the chunk is saved. A chunk of a high `age` is sent
   /// with the backlog.
-  void add_chunk(pb::Chunk chunk, std::vector<ReceiptRange> receipts,
-                 std::shared_ptr<bool> saved_flag, Duration age = {});
+  void add_chunk(pb::Chunk chunk, const ChunkReceipts& receipts, std::shared_ptr<bool> saved_flag,
+                 Duration age = {});
   /// Sends each store the chunks added since the last call and part of the
   /// backlog.
   void send_batches();
@@ -72,15 +75,24 @@ class ChunkReplicator {
   };
   using AcknowledgementPointer = std::shared_ptr<const Acknowledgement>;
 
+  /// Together a serialized AppendRequest with one chunk.
+  struct ChunkBytes {
+    ~ChunkBytes() { pool->return_blob(std::move(blob)); }
+
+    /// The transport can hold the bytes for longer than the replicator exists.
+    std::shared_ptr<BlobPool> pool;
+    std::string request_start;
+    std::string blob;
+  };
+
   struct PendingChunk {
     RoomId room_id = 0;
     ChunkName name;
     Time creation_time;
-    /// Together a serialized AppendRequest with this chunk alone. Null once it is saved or dropped.
-    std::shared_ptr<const std::string> request_start;
-    std::shared_ptr<const std::string> blob;
+    /// Null once the chunk is saved or dropped.
+    std::shared_ptr<const ChunkBytes> bytes;
     size_t byte_count = 0;
-    std::vector<ReceiptRange> receipts;
+    ChunkReceipts receipts;
     std::shared_ptr<bool> saved_flag;
     // The current attempt.
     uint8_t call_count = 0;
@@ -144,6 +156,7 @@ class ChunkReplicator {
 
   WriterEnvironment environment_;
   const WriterCallbacks& callbacks_;
+  const std::shared_ptr<BlobPool> blob_pool_ = std::make_shared<BlobPool>();
   /// Null until a map is known.
   MapPointer map_;
   /// By StoreIndex of the current map.

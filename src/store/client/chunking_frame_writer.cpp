@@ -104,9 +104,9 @@ void ChunkingFrameWriter::close_chunk(RoomId room_id, ChunkStream& stream) {
   if (stream.users.size() < stream.members.size()) add_users(room_id, stream);
   // The frames stay in this buffer until they are saved. The next chunk has a similar size.
   const size_t expected_size = stream.blob.size() + stream.blob.size() / 4;
-  pb::Chunk chunk = finish_chunk(std::exchange(stream.blob, start_blob()),
-                                 {room_id, stream.take_number}, stream.key);
-  stream.blob.reserve(expected_size);
+  pb::Chunk chunk =
+      finish_chunk(std::exchange(stream.blob, replicator_.get_blob_pool().take_blob(expected_size)),
+                   {room_id, stream.take_number}, stream.key);
   ++stream.key.id;
   if (stream.are_users_saved && *stream.are_users_saved) stream.are_users_saved.reset();
   if (stream.are_users_saved) chunk.mutable_users()->Add(stream.users.begin(), stream.users.end());
@@ -129,6 +129,7 @@ void ChunkingFrameWriter::close_urgent_chunks() {
 
 void ChunkingFrameWriter::close_due_chunks() {
   std::vector<RoomId> room_ids;
+  room_ids.reserve(rooms_.size());
   for (const auto& [room_id, room] : rooms_) {
     if (room.due_cycle <= cycle_) room_ids.push_back(room_id);
   }

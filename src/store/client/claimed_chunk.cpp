@@ -28,8 +28,8 @@ ClaimedChunk ClaimedChunk::select_frames(uint64_t chunk_id, const FramePredicate
   return selection;
 }
 
-std::vector<ReceiptRange> ClaimedChunk::list_receipts() const {
-  std::vector<ReceiptRange> receipts;
+ChunkReceipts ClaimedChunk::list_receipts() const {
+  ChunkReceipts receipts;
   receipts.reserve(runs.size());
   for (const FrameRun& run : runs) receipts.push_back(run.receipts);
   return receipts;

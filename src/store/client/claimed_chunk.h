@@ -16,6 +16,8 @@ struct FrameRun {
   ReceiptRange receipts;
 };
 
+using ChunkReceipts = boost::container::small_vector<ReceiptRange, kMaxSeats>;
+
 /// A chunk that has not been compared with its take's capture fences.
 struct ClaimedChunk {
   using FramePredicate = std::function<bool(const FrameRun& run, Stamp stamp)>;
@@ -24,7 +26,7 @@ struct ClaimedChunk {
   /// Returns a chunk with `chunk_id`, and with the frames that satisfy `predicate`.
   [[nodiscard]] ClaimedChunk select_frames(uint64_t chunk_id,
                                            const FramePredicate& predicate) const;
-  [[nodiscard]] std::vector<ReceiptRange> list_receipts() const;
+  [[nodiscard]] ChunkReceipts list_receipts() const;
   [[nodiscard]] size_t count_frames() const;
 
   pb::Chunk chunk;

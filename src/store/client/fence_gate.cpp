@@ -2,6 +2,8 @@
 
 namespace cuckoo::store {
 
+using google::protobuf::Arena;
+
 void FenceGate::add_chunk(ClaimedChunk chunk) {
   const TakeId take_id = chunk.get_take_id();
   // The mixer's memory cap does not allow for the spare capacity of a backlog.
@@ -33,8 +35,13 @@ void FenceGate::start_round() {
       if (!replicator_.is_store_writable(index, take_id.room_id)) continue;
       ++check.pending_count;
       StoreQuery& query = queries[index];
+      if (query.request == nullptr) {
+        query.arena = std::make_unique<Arena>();
+        query.request = Arena::CreateMessage<pb::ReadCaptureFencesRequest>(query.arena.get());
+        query.check_indexes.reserve(waiting_chunks_.size());
+      }
       query.check_indexes.push_back(round.checks.size() - 1);
-      auto& entry = *query.request.add_entries();
+      auto& entry = *query.request->add_entries();
       entry.set_room_id(take_id.room_id);
       entry.set_take_number(take_id.number);
       entry.set_group_epoch(group.epoch());
@@ -53,12 +60,15 @@ void FenceGate::start_round() {
 
 Detached FenceGate::read_fences(std::list<Round>::iterator round, std::string address,
                                 StoreQuery query) {
-  auto response = co_await environment_.transport.call<pb::ReadCaptureFencesResponse>(
-      address, query.request, kStoreCallTimeout);
-  const bool is_answered = response && response->entries_size() == query.request.entries_size();
+  auto call = environment_.transport.call_method(
+      address, query.request->GetTypeName(), query.request->SerializeAsString(), kStoreCallTimeout);
+  const Result<std::string> reply = co_await call;
+  auto* response = Arena::CreateMessage<pb::ReadCaptureFencesResponse>(query.arena.get());
+  const bool is_answered = reply && response->ParseFromString(*reply) &&
+                           response->entries_size() == query.request->entries_size();
   Voter& voter = round->voters.emplace_back(Voter{query.node_id});
-  if (is_answered) voter.process_numbers.swap(*response->mutable_process_numbers());
-  for (int index = 0; index < query.request.entries_size(); ++index) {
+  if (is_answered) voter.process_numbers = response->process_numbers();
+  for (int index = 0; index < query.request->entries_size(); ++index) {
     apply_answer(round->checks[query.check_indexes[index]], voter,
                  is_answered ? &response->entries(index) : nullptr);
   }
@@ -86,7 +96,7 @@ void FenceGate::apply_answer(TakeCheck& check, const Voter& voter,
     for (ClaimedChunk& chunk : std::exchange(check.chunks, {}))
       split_chunk(std::move(chunk), check.fences);
   } else if (check.pending_count == 0) {
-    std::vector<ClaimedChunk>& chunks = waiting_chunks_[check.take_id];
+    Chunks& chunks = waiting_chunks_[check.take_id];
     std::ranges::move(chunks, std::back_inserter(check.chunks));
     chunks = std::exchange(check.chunks, {});
   }

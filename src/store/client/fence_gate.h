@@ -1,5 +1,7 @@
 #pragma once
 
+#include <google/protobuf/arena.h>
+
 #include <boost/container/static_vector.hpp>
 #include <deque>
 #include <list>
@@ -30,6 +32,8 @@ class FenceGate {
   [[nodiscard]] size_t count_bytes() const;
 
  private:
+  using Chunks = boost::container::small_vector<ClaimedChunk, 1>;
+
   /// The process that gave an answer.
   struct Voter {
     std::string node_id;
@@ -40,7 +44,7 @@ class FenceGate {
   struct TakeCheck {
     TakeId take_id;
     /// Empty once the check has ended.
-    std::vector<ClaimedChunk> chunks;
+    Chunks chunks;
     CaptureFences fences;
     size_t pending_count = 0;
     /// No two of them form a quorum.
@@ -56,7 +60,9 @@ class FenceGate {
   /// What one store is asked in a round.
   struct StoreQuery {
     std::string node_id;
-    pb::ReadCaptureFencesRequest request;
+    /// Holds the request and the response, which have a message for each take.
+    std::unique_ptr<google::protobuf::Arena> arena;
+    pb::ReadCaptureFencesRequest* request = nullptr;
     /// Into Round::checks, for each entry of the request.
     std::vector<size_t> check_indexes;
   };
@@ -81,7 +87,7 @@ class FenceGate {
   ChunkReplicator& replicator_;
   CaptureAuthority* const authority_;
   uint64_t last_query_id_ = 0;
-  std::map<TakeId, std::vector<ClaimedChunk>> waiting_chunks_;
+  std::map<TakeId, Chunks> waiting_chunks_;
   std::list<Round> rounds_;
   std::map<std::pair<TakeId, MemberId>, HeldFrames> held_frames_;
 };
