@@ -1,6 +1,7 @@
 #include "store/client/chunking_frame_writer.h"
 
 #include "base/check.h"
+#include "base/prefetch.h"
 #include "store/client/take_state.h"
 
 namespace cuckoo::store {
@@ -28,6 +29,7 @@ void ChunkingFrameWriter::append_frame(RoomId room_id, MemberId member_id, Stamp
                                        ByteSpan payload, uint64_t receipt,
                                        protocol::CaptureClaim claim) {
   CUCKOO_CHECK(payload.size() <= kMaxPayloadBytes);
+  if (!std::exchange(has_prefetched_, true)) prefetch_streams();
   ChunkStream* const open_stream = get_stream(room_id, member_id, stamp);
   if (open_stream == nullptr) return;
   ChunkStream& stream = *open_stream;
@@ -57,6 +59,18 @@ void ChunkingFrameWriter::append_declaration(TakeId take_id, MemberId member_id,
   gate_.add_chunk({encode_participant_blob(take_id, participant),
                    {FrameRun{member_id, kUnfenceableClaim, {receipt, 1}}}});
   urgent_room_ids_.push_back(take_id.room_id);
+}
+
+void ChunkingFrameWriter::prefetch_streams() const {
+  constexpr size_t kBytesPerMember = (kSendInterval / kFrameDuration + 1) * kNominalPayloadBytes;
+  for (const auto& entry : rooms_) prefetch_object(entry);
+  for (const auto& [room_id, room] : rooms_) {
+    for (const ChunkStream& stream : room.streams) {
+      const size_t end = std::min(stream.blob.size() + stream.members.size() * kBytesPerMember,
+                                  stream.blob.capacity());
+      prefetch_range(stream.blob.data() + stream.blob.size(), stream.blob.data() + end + 1);
+    }
+  }
 }
 
 bool ChunkingFrameWriter::try_charge_blob(TakeId take_id, MemberId member_id) {
@@ -151,6 +165,7 @@ void ChunkingFrameWriter::send_chunks() {
     ++cycle_;
     remaining_send_count_ = rooms_.size() > kMinRoomsPerSend ? kSendsPerBusyCycle : kSendsPerCycle;
   }
+  has_prefetched_ = false;
   close_due_chunks();
   --remaining_send_count_;
   close_urgent_chunks();

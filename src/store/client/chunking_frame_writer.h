@@ -54,6 +54,8 @@ class ChunkingFrameWriter final : public FrameWriter {
     uint64_t due_cycle = 0;
   };
 
+  /// The rooms' frames arrive mixed, so each would otherwise wait for its own cache misses.
+  void prefetch_streams() const;
   bool try_charge_blob(TakeId take_id, MemberId member_id);
   /// Returns null if the frame needs a chunk that the member's quota does not cover.
   ChunkStream* get_stream(RoomId room_id, MemberId member_id, Stamp stamp);
@@ -73,6 +75,8 @@ class ChunkingFrameWriter final : public FrameWriter {
   std::map<TakeId, std::map<MemberId, uint32_t>> charged_blob_counts_;
   /// Their chunks close at the next send.
   std::vector<RoomId> urgent_room_ids_;
+  /// Since the last send.
+  bool has_prefetched_ = false;
   uint64_t cycle_ = 0;
   /// Of the current cycle, this send included.
   size_t remaining_send_count_ = 0;
