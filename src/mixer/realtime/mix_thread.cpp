@@ -8,7 +8,7 @@
 namespace cuckoo::mixer {
 namespace {
 
-/// Covers a stall of the control thread of 320 ms at the seat limit.
+/// Covers a stall of the writer thread of 320 ms at the seat limit.
 constexpr size_t kQueuedFramesPerSeat = 16;
 /// Holds 640 ms of frames and mixes at the seat limit, twice the largest deadline.
 constexpr size_t kPayloadBytesPerSeat = 2 * kNominalPayloadBytes * 32;

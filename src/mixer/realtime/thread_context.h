@@ -10,7 +10,7 @@
 
 namespace cuckoo::mixer {
 
-/// An original frame on its way to the take writer.
+/// An original frame on its way to the writer thread.
 struct FrameToSave {
   RoomId room_id = 0;
   /// (session id << 32) | serial.
