@@ -157,8 +157,9 @@ HWY_INLINE void compute_dft(ComplexLanes (&points)[kSize]) {
   }
 }
 
-/// For a kSize of 30 or 60. Calls points.load_point(index) for all inputs, and then
-/// points.store_point(index, value). Unrolled, its loops would overflow the instruction cache.
+/// For a kSize of 30 or 60. Calls points.load_point(index, call_index) for all inputs, and then
+/// points.store_point(index, call_index, value). Tables by call_index need no address arithmetic.
+/// Unrolled, the loops would overflow the instruction cache.
 template <int kSize>
 HWY_INLINE void compute_large_dft(const auto& points) {
   static constexpr FactoredIndices<5, kSize / 5> kIndices;
@@ -167,7 +168,8 @@ HWY_INLINE void compute_large_dft(const auto& points) {
   for (int i = 0; i < kSize / 5; ++i) {
     ComplexLanes column[5];
 #pragma GCC unroll 5
-    for (int row = 0; row < 5; ++row) column[row] = points.load_point(kIndices.inputs[row][i]);
+    for (int row = 0; row < 5; ++row)
+      column[row] = points.load_point(kIndices.inputs[row][i], 5 * i + row);
     compute_dft(column);
     for (int row = 0; row < 5; ++row) columns[i][row] = column[row];
   }
@@ -177,7 +179,8 @@ HWY_INLINE void compute_large_dft(const auto& points) {
     for (int i = 0; i < kSize / 5; ++i) values[i] = columns[i][row];
     compute_dft(values);
 #pragma GCC unroll 12
-    for (int i = 0; i < kSize / 5; ++i) points.store_point(kIndices.outputs[row][i], values[i]);
+    for (int i = 0; i < kSize / 5; ++i)
+      points.store_point(kIndices.outputs[row][i], row * (kSize / 5) + i, values[i]);
   }
 }
 

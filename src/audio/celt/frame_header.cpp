@@ -19,20 +19,20 @@ namespace {
 constexpr float kSilenceEnergy = -28;
 constexpr float kMinPredictionEnergy = -9;
 
-PostFilter read_post_filter(RangeDecoder& decoder) {
+/// Leaves `filter` unchanged if the frame has none.
+void read_post_filter(RangeDecoder& decoder, PostFilter& filter) {
   constexpr std::array<std::array<float, 3>, 3> kTapSets = {
       {{0.3066406250F, 0.2170410156F, 0.1296386719F},
        {0.4638671875F, 0.2680664062F, 0},
        {0.7998046875F, 0.1000976562F, 0}}};
-  if (decoder.get_remaining_bits() < 16 || !decoder.read_flag(1)) return {};
+  if (decoder.get_remaining_bits() < 16 || !decoder.read_flag(1)) return;
   const int octave = decoder.read_symbol(std::array<uint8_t, 7>{0, 1, 2, 3, 4, 5, 6});
   const auto period = static_cast<int>((16 << octave) + decoder.read_raw_bits(4 + octave) - 1);
   const float gain = static_cast<float>(decoder.read_raw_bits(3) + 1) * 3 / 32;
   const int tap_set =
       decoder.get_remaining_bits() >= 2 ? decoder.read_symbol(kTernaryDistribution) : 0;
-  PostFilter filter{period, kTapSets[tap_set]};
-  for (float& tap : filter.taps) tap *= gain;
-  return filter;
+  filter.period_samples = period;
+  for (size_t i = 0; i < filter.taps.size(); ++i) filter.taps[i] = kTapSets[tap_set][i] * gain;
 }
 
 void store_reversed_bytes(ByteSpan payload, OpenedFrame& frame) {
@@ -63,12 +63,12 @@ void store_reversed_bytes(ByteSpan payload, OpenedFrame& frame) {
   store_reversed_bytes(payload, frame);
   RangeDecoder decoder(payload);
   frame.is_silence = decoder.read_flag(15);
+  frame.post_filter = {};
   if (frame.is_silence) {
-    frame.post_filter = {};
     frame.has_short_blocks = false;
     frame.is_intra = true;
   } else {
-    frame.post_filter = read_post_filter(decoder);
+    read_post_filter(decoder, frame.post_filter);
     frame.has_short_blocks = decoder.get_remaining_bits() >= 3 && decoder.read_flag(3);
     frame.is_intra = decoder.get_remaining_bits() >= 3 && decoder.read_flag(3);
   }

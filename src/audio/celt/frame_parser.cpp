@@ -58,8 +58,12 @@ void read_allocation_parameters(RangeDecoders& decoders, AllocationParameters& p
     IntLanes boost{};
     IntLanes log_probability = first_log_probability;
     for (LaneMask active = kAllLanes; is_any_set(active); log_probability = broadcast_int(1)) {
-      active &= (decoders.get_used_eighths() + 8 * log_probability < limit_eighths - boost) &
-                (boost < kCapEighths[band]);
+      // As a branch, this rare case is not in the dependency chain of the flags.
+      const LaneMask is_limited =
+          (decoders.get_used_eighths() + 8 * log_probability >= limit_eighths - boost) |
+          (boost >= kCapEighths[band]);
+      if (is_any_set(is_limited)) [[unlikely]]
+        active &= ~is_limited;
       active = decoders.read_flag(log_probability, active);
       boost += active & get_boost_step_eighths(band);
     }
@@ -334,7 +338,7 @@ class BatchParser {
   CodewordRound* rounds_end_ = rounds_;
   const BatchBins<float> bins_{jobs_};
   CodewordQueues queues_{tables_, {tables_, bins_.base}};
-  CodewordRound rounds_[kQueuedRoundCount + 2 * kSlotCount];
+  CodewordRound rounds_[kQueuedRoundCount + 2 * kMaxLeafCount];
 };
 
 void parse_frames(std::span<ParseJob> jobs, uint32_t& noise_seed) {

@@ -28,6 +28,13 @@ constexpr int kColumnCount = 16;
 constexpr int kRowCount = kLongPoints / kColumnCount;
 constexpr double kTurnsPerPoint = 0.5 / kFrameSamples;
 
+constexpr FactoredIndices<5, kRowCount / 5> kRowOrder;
+
+/// The column in `lane`. With 8 lanes, this order needs fewer shuffles across 128 bits.
+constexpr int get_lane_column(int lane) {
+  return kLanes == 8 ? (lane & ~6) | (lane & 2) << 1 | (lane & 4) >> 1 : lane;
+}
+
 /// The unit number at minus `turns` full turns.
 std::complex<float> compute_rotation(double turns) {
   return std::complex<float>(std::polar(1.0, -2 * std::numbers::pi * turns));
@@ -53,16 +60,16 @@ struct LongDirection {
   explicit LongDirection(bool is_forward) : output_count(is_forward ? kBinCount : kFrameSamples) {
     constexpr std::complex<float> kImaginaryUnit(0, 1);
     const int input_count = is_forward ? kFrameSamples : kBinCount;
-    for (int row = 0; row < kRowCount; ++row) {
+    for (int i = 0; i < kRowCount; ++i) {
+      const int row = kRowOrder.inputs[i % 5][i / 5];
       const std::complex<float> rotation = compute_rotation(row * kColumnCount * kTurnsPerPoint);
       const int rising = 2 * kColumnCount * row;
       const int falling = 2 * kColumnCount * (kRowCount - 1 - row);
       // Inputs from input_count up are zero, so any others can be read with a weight of zero.
-      input_rows[row] = {
-          rising % input_count,
-          falling % input_count,
-          {rising >= input_count ? 0 : rotation * (is_forward ? kImaginaryUnit : 1),
-           falling >= input_count ? 0 : rotation * (is_forward ? 1 : kImaginaryUnit)}};
+      input_rows[i] = {rising % input_count,
+                       falling % input_count,
+                       {rising >= input_count ? 0 : rotation * (is_forward ? kImaginaryUnit : 1),
+                        falling >= input_count ? 0 : rotation * (is_forward ? 1 : kImaginaryUnit)}};
     }
     const std::complex<float> scale = is_forward ? -2.0F / kFrameSamples : -kImaginaryUnit;
     for (int column = 0; column < kColumnCount; ++column) {
@@ -79,6 +86,7 @@ struct LongDirection {
     int falling_offset;
     PointMatrix matrix;
   };
+  /// In the order of compute_large_dft's calls, as are Transforms::twiddles.
   std::array<InputRow, kRowCount> input_rows{};
   /// They map point k to outputs 2k and kFrameSamples - 1 - 2k.
   std::array<PointMatrix, kColumnCount> output_matrices;
@@ -87,12 +95,14 @@ struct LongDirection {
 
 struct Transforms {
   Transforms() {
-    for (int row = 0; row < kRowCount; ++row) {
-      for (int column = 0; column < kColumnCount; ++column) {
+    for (int i = 0; i < kRowCount; ++i) {
+      const int row = kRowOrder.outputs[i / (kRowCount / 5)][i % (kRowCount / 5)];
+      for (int lane = 0; lane < kColumnCount; ++lane) {
+        const int column = get_lane_column(lane);
         const std::complex<float> twiddle = compute_rotation(
             1.0 * row * column / kLongPoints + (row + column + 0.25) * kTurnsPerPoint);
-        twiddles[row][0][column] = twiddle.real();
-        twiddles[row][1][column] = twiddle.imag();
+        twiddles[i][0][lane] = twiddle.real();
+        twiddles[i][1][lane] = twiddle.imag();
       }
     }
     for (int i = 0; i < kShortPoints; ++i)
@@ -119,10 +129,18 @@ const Transforms& get_transforms() {
 
 constexpr int get_strided_index(int lane, int first, int stride) { return first + lane * stride; }
 
+constexpr int get_column_index(int lane, int first, int stride, int exchanged_distance) {
+  return first + get_lane_column(lane ^ exchanged_distance) * stride;
+}
+
+/// Each lane gets input[kFirst + kStride * column].
 template <int kFirst, int kStride>
-HWY_INLINE FloatLanes load_strided(const float* input) {
-  return shuffle_pair<get_strided_index, kFirst, kStride>(
+HWY_INLINE FloatLanes load_columns(const float* input) {
+  // With 8 lanes, a reversal is one shuffle within 128 bits and an exchange of the halves.
+  constexpr int kDistance = kLanes == 8 && kStride < 0 ? 4 : 0;
+  const FloatLanes columns = shuffle_pair<get_column_index, kFirst, kStride, kDistance>(
       load_floats(input), load_floats(input + kLanes), LaneSequence());
+  return shuffle_pair<get_exchanged_index, kDistance>(columns, columns, LaneSequence());
 }
 
 HWY_INLINE FloatLanes reverse_lanes(FloatLanes values) {
@@ -173,15 +191,15 @@ struct LongColumns {
   int first_column;
   ColumnGroup& output;
 
-  [[nodiscard]] HWY_INLINE ComplexLanes load_point(int row) const {
-    const auto& [rising_offset, falling_offset, matrix] = direction.input_rows[row];
+  [[nodiscard]] HWY_INLINE ComplexLanes load_point(int, int call_index) const {
+    const auto& [rising_offset, falling_offset, matrix] = direction.input_rows[call_index];
     const float* falling = input + 2 * (kColumnCount - kLanes - first_column) + falling_offset;
-    return matrix.map_point({load_strided<0, 2>(input + 2 * first_column + rising_offset),
-                             load_strided<2 * kLanes - 1, -2>(falling)});
+    return matrix.map_point({load_columns<0, 2>(input + 2 * first_column + rising_offset),
+                             load_columns<2 * kLanes - 1, -2>(falling)});
   }
 
-  HWY_INLINE void store_point(int row, const ComplexLanes& value) const {
-    const auto& [real, imaginary] = transforms.twiddles[row];
+  HWY_INLINE void store_point(int row, int call_index, const ComplexLanes& value) const {
+    const auto& [real, imaginary] = transforms.twiddles[call_index];
     output[row] = value * ComplexLanes{load_floats(real + first_column),
                                        load_floats(imaginary + first_column)};
   }
@@ -199,7 +217,7 @@ HWY_INLINE void transform_rows(const LongDirection& direction, const ColumnGroup
       for (int i = 0; i < kLanes; ++i)
         square[i] = groups[column / kLanes][first_row + i * row_step].*member;
       transpose_square(square);
-      for (int i = 0; i < kLanes; ++i) parts[part][column + i] = square[i];
+      for (int i = 0; i < kLanes; ++i) parts[part][column + get_lane_column(i)] = square[i];
     }
   }
   ComplexLanes points[kColumnCount];
@@ -213,11 +231,12 @@ HWY_INLINE void transform_rows(const LongDirection& direction, const ColumnGroup
 
 HWY_NOINLINE void transform_long_block(const LongDirection& direction, const float* input,
                                        float* output) {
+  const Transforms& transforms = get_transforms();
   ColumnGroup groups[kColumnCount / kLanes];
 #pragma GCC unroll 1
   for (int column = 0; column < kColumnCount; column += kLanes)
     compute_large_dft<kRowCount>(
-        LongColumns{get_transforms(), direction, input, column, groups[column / kLanes]});
+        LongColumns{transforms, direction, input, column, groups[column / kLanes]});
 
   // Adjacent outputs come from two points that mirror each other, as the lanes of the halves do.
   const int output_count = direction.output_count;
@@ -228,7 +247,7 @@ HWY_NOINLINE void transform_long_block(const LongDirection& direction, const flo
     for (int i = 0; i < 2; ++i)
       transform_rows(direction, groups, i == 0 ? row : kRowCount - 1 - row, 1 - 2 * i, halves[i]);
     const auto& [rising, falling] = halves;
-#pragma GCC unroll 1
+#pragma GCC unroll 4
     for (int column = 0; column < kColumnCount; ++column) {
       const int mirrored = kColumnCount - 1 - column;
       // The last store of bins ends within the spectrum's padding.
@@ -256,7 +275,7 @@ struct ShortBlocks {
   const float* bins;
   FloatLanes* folded_samples;
 
-  [[nodiscard]] HWY_INLINE ComplexLanes load_point(int index) const {
+  [[nodiscard]] HWY_INLINE ComplexLanes load_point(int index, int) const {
     return ComplexLanes{load_bin(2 * index), load_bin(kShortSamples - 1 - 2 * index)} *
            transforms.short_rotations[index];
   }
@@ -266,7 +285,7 @@ struct ShortBlocks {
     return offset < kBinCount ? load_floats(bins + offset) : FloatLanes{};
   }
 
-  HWY_INLINE void store_point(int index, const ComplexLanes& value) const {
+  HWY_INLINE void store_point(int index, int, const ComplexLanes& value) const {
     const auto [real, imaginary] = value * transforms.short_rotations[index];
     folded_samples[2 * index] = imaginary;
     folded_samples[kShortSamples - 1 - 2 * index] = -real;

@@ -22,12 +22,11 @@ HWY_INLINE Rotation compute_spreading_rotation(int dimension, IntLanes pulses, I
   const FloatLanes gain =
       static_cast<float>(dimension) / to_floats(dimension + multiply_shorts(factors, pulses));
   const FloatLanes angle = gain * gain * 0.78539816F;
-  // The Taylor series is accurate to 4e-7, since the angle is at most 45 degrees.
-  FloatLanes series = FloatLanes{} + 1;
-  for (const float divisor : {42.0F, 20.0F, 6.0F})
-    series = 1 - angle * angle * (1 / divisor) * series;
-  const FloatLanes sine = angle * series;
-  return {compute_square_root(1 - sine * sine), sine};
+  // The Taylor series are accurate to 4e-7, since the angle is at most 45 degrees.
+  const FloatLanes square = angle * angle;
+  const FloatLanes sine = 1 + square * (-1.0F / 6 + square * (1.0F / 120 - square * (1.0F / 5040)));
+  const FloatLanes cosine = 1.0F / 24 + square * (-1.0F / 720 + square * (1.0F / 40320));
+  return {1 - 0.5F * square + square * square * cosine, angle * sine};
 }
 
 /// Decodes kGroupCount groups of codewords (RFC 6716, sections 4.3.4.2 and 4.3.4.3). Each element
@@ -140,21 +139,24 @@ class GroupDecoder {
   /// `counts` is the row for the number of elements from row_index on.
   template <typename Counts>
   HWY_INLINE void extract_row(const Counts& counts, int row_index) {
-    UintLanes sign_bits[kGroupCount];
+    UintLanes negative_indices[kGroupCount];
     for (int group = 0; group < kGroupCount; ++group) {
       UintLanes& index = suffix_indices_[group];
-      const UintLanes from_first_negative = index - counts.get_next_count(pulses_left_[group]);
-      index = get_min(index, from_first_negative);
-      sign_bits[group] = as_uints(index == from_first_negative) << 31;
+      negative_indices[group] = index - counts.get_next_count(pulses_left_[group]);
+      index = get_min(index, negative_indices[group]);
     }
     IntLanes pulses_left[kGroupCount];
     counts.find_pulses(suffix_indices_, pulses_left);
     for (int group = 0; group < kGroupCount; ++group) {
+      const auto is_negative_element =
+          hn::Eq(to_highway(suffix_indices_[group]), to_highway(negative_indices[group]));
       suffix_indices_[group] -= counts.get_count(pulses_left[group]);
       const FloatLanes magnitude = to_floats(pulses_left_[group] - pulses_left[group]);
       squared_norms_[group] += magnitude * magnitude;
       pulses_left_[group] = pulses_left[group];
-      rows_[row_index][group] = as_floats(as_ints(magnitude) | as_ints(sign_bits[group]));
+      rows_[row_index][group] =
+          as_floats(as_ints(hn::IfThenElse(hn::RebindMask(kFloats, is_negative_element),
+                                           to_highway(-magnitude), to_highway(magnitude))));
     }
   }
 

@@ -94,10 +94,12 @@ struct RangePositions {
     return is_any_set(range <= 1U << 23);
   }
 
-  /// Shifts the range by whole bytes until it exceeds 2^23. Returns the shift.
+  /// Shifts the range by whole bytes until it exceeds 2^23. Returns the shift, which must be at
+  /// most kMaxShift.
+  template <int kMaxShift = 16>
   HWY_INLINE IntLanes normalize_range() {
-    const IntLanes shift = (is_negative(as_ints(range - ((1U << 15) + 1))) & 8) +
-                           (is_negative(as_ints(range - ((1U << 23) + 1))) & 8);
+    IntLanes shift = is_negative(as_ints(range - ((1U << 23) + 1))) & 8;
+    if constexpr (kMaxShift > 8) shift += is_negative(as_ints(range - ((1U << 15) + 1))) & 8;
     range <<= as_uints(shift);
     shifted_bits += shift;
     return shift;

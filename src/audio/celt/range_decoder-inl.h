@@ -82,7 +82,7 @@ class RangeDecoders {
     positions_.range = is_set ? set_width : positions_.range - set_width;
     // A flag shifts by at most 8 bits. Few do, so the input lasts for many.
     if (is_any_set(positions_.shifted_bits == input_end_)) load_input();
-    normalize_range();
+    normalize_range<8>();
     return is_set;
   }
 
@@ -122,8 +122,9 @@ class RangeDecoders {
                         get_lane_indices() * kLaneStride + offsets_from_end);
   }
 
+  template <int kMaxShift = 16>
   HWY_INLINE void normalize_range() {
-    const UintLanes shift = as_uints(positions_.normalize_range());
+    const UintLanes shift = as_uints(positions_.normalize_range<kMaxShift>());
     values_ = values_ << shift | input_ >> (25 - shift);
     input_ = input_ << shift & 0x1FFFFFF;
   }

@@ -102,8 +102,8 @@ struct ShapePlan {
   /// The index of each slot's round, and of the split with that TreeNode::get_split_slot().
   std::array<uint16_t, kSlotCount> slot_rounds;
   std::array<uint16_t, kSlotCount> slot_splits;
-  std::array<Round, 1 + kSlotCount> rounds;
-  std::array<Split, kSlotCount> splits;
+  std::array<Round, 1 + kMaxLeafCount> rounds;
+  std::array<Split, 1 + kMaxLeafCount - kBandCount> splits;
 };
 
 /// The Processor of VectorQueues that searches for the planned codewords of a batch.

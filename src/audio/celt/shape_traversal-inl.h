@@ -44,6 +44,12 @@ struct Codebook {
 /// A band has at most this many codewords.
 inline constexpr int kSlotsPerBand = 1 << kMaxSplitDepth;
 inline constexpr int kSlotCount = kBandCount * kSlotsPerBand;
+/// A traversal visits at most this many leaves, and kBandCount fewer splits.
+inline constexpr int kMaxLeafCount = [] {
+  int count = 0;
+  for (int band = 0; band < kBandCount; ++band) count += 1 << get_max_split_depth(band);
+  return count;
+}();
 
 /// A node of a band's binary tree of partitions, in which the half that is coded first is the left
 /// child.

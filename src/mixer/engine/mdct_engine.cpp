@@ -268,7 +268,6 @@ class MdctEngine final : public MixEngine {
 
   void queue_mix(BatchRoom room, BatchMember& member, bool is_listener) {
     prefetch_object(member.channel->mean_mix_powers);
-    prefetch_object(member.job->output, kNominalPayloadBytes);
     celt::Spectrum& mix = member.workspace->current;
     celt::add_spectra(room_sum_, is_listener ? silence_ : mix, -member.get_mix_gain(), mix);
     const bool is_single_voice = std::has_single_bit(member.voice_mask) &&

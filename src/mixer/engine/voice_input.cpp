@@ -58,7 +58,7 @@ VoiceInput::PacketKind VoiceInput::accept_native_frame(const celt::OpenedFrame& 
   is_intra_ = frame.is_intra;
   log_level_ = frame.log_level;
   energies_ = frame.coarse_energies;
-  equalizer_.add_frame(energies_);
+  equalizer_.add_frame(frame.coarse_energies);
   uses_prediction_ |= !frame.is_intra;
   return PacketKind::kNative;
 }
