@@ -224,6 +224,37 @@ TEST_P(RealProcessXdpPathTest, ReportsAQueueThatIsServedOnAnotherCoreAndMovesIts
   EXPECT_TRUE(server->thread.check_receive_core());
 }
 
+TEST_P(RealProcessXdpPathTest, ReportsRemoteDatagramsThatBypassItsQueue) {
+  const auto exchange_many = [&](MediaSocket& socket) {
+    for (int index = 0; index < 200; ++index) ASSERT_TRUE(exchange_text(socket, "text"));
+  };
+  expect_xdp_exchanges();
+  exchange_many(*open_socket(*server_namespace, GetParam().server_ip + ":0"));
+  EXPECT_TRUE(server->thread.check_receive_queue());
+
+  run_script(*server_namespace, R"(
+    ip address add 192.0.2.3 dev lo
+    ip address add 2001:db8::3 dev lo nodad)");
+  exchange_many(*open_socket(*server_namespace,
+                             server_address.is_ipv4() ? "192.0.2.3:0" : "[2001:db8::3]:0"));
+  EXPECT_THAT(server->thread.check_receive_queue().error().message,
+              testing::HasSubstr("steer their port to queue 0 of media"));
+}
+
+TEST_P(RealProcessXdpPathTest, ReportsAQueueThatItCannotPoll) {
+  // Like a firewall, this rule drops the datagrams that identify the queue.
+  run_script(*server_namespace, R"(
+    for family in -4 -6; do
+      ip $family rule add priority 1 iif media ipproto udp blackhole
+      ip $family rule add priority 2 table local
+      ip $family rule delete priority 0
+    done)");
+  for (int attempt = 0; !exchange_text(*client, "text", 20ms); ++attempt) ASSERT_LT(attempt, 500);
+  expect_xdp_exchanges();
+  EXPECT_THAT(server->thread.check_receive_queue().error().message,
+              testing::HasSubstr("is not busy-polled"));
+}
+
 TEST_P(RealProcessXdpPathTest, FollowsAChangeOfTheGatewayBeforeEntriesExpire) {
   expect_xdp_exchanges();
   run_script(*client_namespace, "ip link set gateway address 02:00:00:00:00:99");

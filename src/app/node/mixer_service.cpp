@@ -210,7 +210,7 @@ class MixerService final : public Service {
                             is_pinned ? std::vector{cores[index]} : cores);
       writer_threads_[index].start(fmt::format("save-{}", index));
     }
-    if (xdp_program_) check_receive_cores(context.environment.scheduler);
+    if (xdp_program_) check_xdp_queues(context.environment.scheduler);
     platform::lower_thread_priority();
     return {};
   }
@@ -263,13 +263,15 @@ class MixerService final : public Service {
     return advertised_addresses;
   }
 
-  Detached check_receive_cores(Scheduler& scheduler) {
+  Detached check_xdp_queues(Scheduler& scheduler) {
     constexpr Duration kCheckInterval = 1s;
     constexpr Duration kWarningInterval = 1h;
     for (std::vector<Time> next_warning_times(threads_.size(), Time::min());;) {
       co_await scheduler.sleep_for(kCheckInterval);
       for (size_t index = 0; index < threads_.size(); ++index) {
-        const Status status = threads_[index].check_receive_core();
+        const Status core_status = threads_[index].check_receive_core();
+        const Status queue_status = threads_[index].check_receive_queue();
+        const Status& status = queue_status ? core_status : queue_status;
         if (status || scheduler.now() < next_warning_times[index]) continue;
         log_warning("{}", status.error().message);
         next_warning_times[index] = scheduler.now() + kWarningInterval;

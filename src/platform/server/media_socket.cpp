@@ -26,6 +26,13 @@ uint32_t read_memory_statistic(int socket, size_t index) {
   return values[index];
 }
 
+SocketAddress read_bound_address(int socket) {
+  platform::NativeAddress native{};
+  socklen_t size = sizeof(native);
+  CUCKOO_CHECK(getsockname(socket, &native.generic, &size) == 0);
+  return platform::to_socket_address(native);
+}
+
 }  // namespace
 
 Result<std::unique_ptr<MediaSocket>> MediaSocket::open(const SocketAddress& address) {
@@ -54,7 +61,9 @@ Result<std::unique_ptr<MediaSocket>> MediaSocket::open(const SocketAddress& addr
 }
 
 MediaSocket::MediaSocket(platform::FileDescriptor socket)
-    : socket_(std::move(socket)), drained_time_(platform::read_monotonic_clock()) {
+    : socket_(std::move(socket)),
+      address_(read_bound_address(socket_.get())),
+      drained_time_(platform::read_monotonic_clock()) {
   for (size_t index = 0; index < kBatchSize; ++index) {
     incoming_.headers[index].msg_hdr.msg_control = incoming_.slots[index].control.data();
     incoming_.headers[index].msg_hdr.msg_controllen = incoming_.slots[index].control.size();
@@ -72,6 +81,7 @@ bool MediaSocket::receive_batch(mixer::MixLoop& mix_loop) {
     datagrams[index] = {incoming_.slots[index].bytes.data(), incoming_.headers[index].msg_len};
   }
   if (count > 0) mix_loop.prefetch_receivers(std::span(datagrams).first(count));
+  uint64_t remote_count = 0;
   for (int index = 0; index < count; ++index) {
     const mmsghdr& header = incoming_.headers[index];
     if ((header.msg_hdr.msg_flags & MSG_TRUNC) != 0) continue;
@@ -80,9 +90,11 @@ bool MediaSocket::receive_batch(mixer::MixLoop& mix_loop) {
     std::memcpy(&timestamp, &slot.control[CMSG_LEN(0)], sizeof(timestamp));
     // The timestamp is wall time. Clamping bounds the error when that clock steps.
     const Duration age = wall_time - timestamp.tv_sec * 1s - timestamp.tv_nsec * 1ns;
-    mix_loop.receive_datagram(std::clamp(now - age, drained_time_, now),
-                              platform::to_socket_address(slot.address), datagrams[index]);
+    const SocketAddress source = platform::to_socket_address(slot.address);
+    remote_count += std::memcmp(source.ip.data(), address_.ip.data(), source.ip.size()) != 0;
+    mix_loop.receive_datagram(std::clamp(now - age, drained_time_, now), source, datagrams[index]);
   }
+  if (remote_count != 0) remote_received_count_.fetch_add(remote_count, std::memory_order_relaxed);
   if (count != kBatchSize) drained_time_ = call_time;
   return count == kBatchSize;
 }
@@ -117,13 +129,6 @@ void MediaSocket::flush() {
     index += std::max(sent_count, 1);
   }
   outgoing_count_ = 0;
-}
-
-SocketAddress MediaSocket::get_address() const {
-  platform::NativeAddress native{};
-  socklen_t size = sizeof(native);
-  CUCKOO_CHECK(getsockname(socket_.get(), &native.generic, &size) == 0);
-  return platform::to_socket_address(native);
 }
 
 uint64_t MediaSocket::get_receive_drop_count() const {

@@ -29,9 +29,11 @@ class MediaSocket {
 
   // These are callable from any thread.
   [[nodiscard]] int get_descriptor() const { return socket_.get(); }
-  [[nodiscard]] SocketAddress get_address() const;
+  [[nodiscard]] SocketAddress get_address() const { return address_; }
   /// Datagrams that the kernel dropped because the receive buffer was full.
   [[nodiscard]] uint64_t get_receive_drop_count() const;
+  /// Datagrams received from another IP address than the socket's own.
+  [[nodiscard]] uint64_t get_remote_received_count() const { return remote_received_count_; }
   [[nodiscard]] uint64_t get_send_drop_count() const { return send_drop_count_; }
 
  private:
@@ -49,11 +51,13 @@ class MediaSocket {
   };
 
   platform::FileDescriptor socket_;
+  const SocketAddress address_;
   Batch incoming_;
   Batch outgoing_;
   size_t outgoing_count_ = 0;
   /// When the receive queue was last seen empty.
   Time drained_time_;
+  std::atomic<uint64_t> remote_received_count_ = 0;
   std::atomic<uint64_t> send_drop_count_ = 0;
 };
 

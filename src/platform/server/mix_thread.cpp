@@ -108,6 +108,32 @@ Status MixThread::check_receive_core() {
                         : "set `threads` to the number of cores, and pin each queue's interrupt")};
 }
 
+Status MixThread::check_receive_queue() {
+  // Fewer datagrams do not load a thread.
+  constexpr uint64_t kMinBypassCount = 100;
+  if (!xdp_socket_) return {};
+  uint64_t bypass_count = 0;
+  for (const std::unique_ptr<MediaSocket>& socket : sockets_) {
+    if (socket) bypass_count += socket->get_remote_received_count();
+  }
+  bypass_count -= std::exchange(bypass_count_, bypass_count);
+  uint64_t xdp_count = xdp_socket_->get_received_count();
+  xdp_count -= std::exchange(xdp_count_, xdp_count);
+  const std::string queue =
+      fmt::format("queue {} of {}", thread_index_, xdp_socket_->get_interface_name());
+  if (bypass_count >= kMinBypassCount && bypass_count > xdp_count) {
+    return Error{ErrorCode::kUnavailable,
+                 fmt::format("{} of {} datagrams bypassed AF_XDP, so they cost more than the seat "
+                             "limit assumes, and can be delayed: steer their port to {}",
+                             bypass_count, bypass_count + xdp_count, queue)};
+  }
+  if (xdp_count == 0 || xdp_socket_->get_polled_napi_id() != 0) return {};
+  return Error{ErrorCode::kUnavailable,
+               fmt::format("{} is not busy-polled, so gro_flush_timeout delays its frames: let the "
+                           "firewall accept the media port, and restart the mixer",
+                           queue)};
+}
+
 void MixThread::collect_metrics(Metrics& metrics) const {
   const std::map<std::string, std::string> labels{{"thread", std::to_string(thread_index_)}};
   double receive_drop_count = 0;

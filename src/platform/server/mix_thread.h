@@ -28,6 +28,9 @@ class MixThread final : public DatagramSender {
   /// Fails if the driver has run on another core since the previous call. One other thread calls it
   /// periodically after start().
   Status check_receive_core();
+  /// With AF_XDP, fails if most remote datagrams since the previous call have bypassed it, or if
+  /// its queue is not polled. The same thread calls it.
+  Status check_receive_queue();
 
  private:
   /// Returns the time at which it finished.
@@ -44,6 +47,9 @@ class MixThread final : public DatagramSender {
   /// As of the last check_receive_core().
   uint32_t napi_id_ = 0;
   uint64_t cross_core_count_ = 0;
+  /// As of the last check_receive_queue().
+  uint64_t xdp_count_ = 0;
+  uint64_t bypass_count_ = 0;
   clockid_t cpu_clock_{};
   std::jthread thread_;
 };
