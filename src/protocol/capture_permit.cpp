@@ -43,6 +43,13 @@ const CapturePermit::Window* CapturePermit::find_window(int64_t tick) const {
 
 bool CapturePermit::allows_tick(int64_t tick) const { return find_window(tick) != nullptr; }
 
+uint32_t CapturePermit::count_allowed_frames(Stamp stamp, int64_t tick) const {
+  const Window* window = find_window(tick);
+  if (window == nullptr || !is_in_song(stamp)) return 0;
+  return std::min<int64_t>(window->end_tick - tick,
+                           std::min(song_end_, kMaxCapturedFrameIndex) - stamp.frame_index);
+}
+
 bool CapturePermit::owns_tick(int64_t tick) const {
   const Window* window = find_window(tick);
   return window != nullptr && !window->is_shared;

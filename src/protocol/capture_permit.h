@@ -34,6 +34,9 @@ class CapturePermit {
   [[nodiscard]] bool is_in_song(Stamp stamp) const { return stamp.frame_index < song_end_; }
   /// True if the run had a singer's seat at `tick`, unmuted.
   [[nodiscard]] bool allows_tick(int64_t tick) const;
+  /// The number of consecutive frames from `stamp` on that are in the song and have an allowed
+  /// tick. It stops at the end of a capture window. `tick` is find_capture_tick(stamp).
+  [[nodiscard]] uint32_t count_allowed_frames(Stamp stamp, int64_t tick) const;
   /// True if `tick` is allowed to this run and to no other.
   [[nodiscard]] bool owns_tick(int64_t tick) const;
 

@@ -81,13 +81,15 @@ class CompactReader : public WireReader {
  private:
   template <typename Value>
   Value read_varint() {
-    constexpr int kBitCount = std::numeric_limits<Value>::digits;
+    constexpr size_t kBitCount = std::numeric_limits<Value>::digits;
+    const ByteSpan bytes = get_remaining();
     uint64_t value = 0;
-    for (int shift = 0; shift < kBitCount; shift += 7) {
-      uint8_t byte = 0;
-      transfer(byte);
+    for (size_t index = 0; index * 7 < kBitCount && index < bytes.size(); ++index) {
+      const uint8_t byte = bytes[index];
+      const size_t shift = index * 7;
       value |= uint64_t{byte & 0x7FU} << shift;
       if (byte >= 0x80) continue;
+      take_bytes(index + 1);
       require_that(kBitCount - shift >= 7 || byte >> (kBitCount - shift) == 0);
       return static_cast<Value>(value);
     }

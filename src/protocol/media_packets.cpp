@@ -5,7 +5,7 @@
 namespace cuckoo::protocol {
 namespace {
 
-constexpr size_t kHeaderBytes = 9;
+constexpr size_t kHeaderBytes = 1 + sizeof(MediaHeader);
 /// An alarmed client may have a new address, to which a mixer sends no more than it has received.
 constexpr size_t kAlarmPaddedBytes = 400;
 
@@ -138,14 +138,6 @@ CompactReader decrypt_body(PacketType type, ByteSpan datagram, Cipher& cipher,
 
 }  // namespace
 
-std::optional<MediaHeader> read_media_header(ByteSpan datagram) {
-  WireReader reader(datagram);
-  PacketType type{};
-  MediaHeader header;
-  reader.transfer(type, header.session_id, header.counter);
-  return reader.is_valid() ? std::optional(header) : std::nullopt;
-}
-
 ByteSpan write_uplink(MediaHeader header, const UplinkPacket& packet, Cipher& cipher,
                       DatagramBuffer& buffer) {
   CompactWriter writer(buffer);
@@ -156,15 +148,18 @@ ByteSpan write_uplink(MediaHeader header, const UplinkPacket& packet, Cipher& ci
   return cipher.encrypt(buffer, kHeaderBytes, writer.get_written().size());
 }
 
-ByteSpan write_downlink(MediaHeader header, const DownlinkPacket& packet, Cipher& cipher,
-                        DatagramBuffer& buffer) {
+// A mixer calls this and read_uplink() for every frame. Flattened, they keep the cursor in a
+// register, and each field has its own branches, which predict its length.
+[[gnu::flatten]] ByteSpan write_downlink(MediaHeader header, const DownlinkPacket& packet,
+                                         Cipher& cipher, DatagramBuffer& buffer) {
   CompactWriter writer(buffer);
   writer.transfer(PacketType::kDownlink, header.session_id, header.counter);
   transfer_downlink(writer, packet);
   return cipher.encrypt(buffer, kHeaderBytes, writer.get_written().size());
 }
 
-std::optional<UplinkPacket> read_uplink(ByteSpan datagram, Cipher& cipher, DatagramBuffer& buffer) {
+[[gnu::flatten]] std::optional<UplinkPacket> read_uplink(ByteSpan datagram, Cipher& cipher,
+                                                         DatagramBuffer& buffer) {
   CompactReader reader = decrypt_body(PacketType::kUplink, datagram, cipher, buffer);
   std::optional<UplinkPacket> packet(std::in_place);
   if (!read_body(reader, *packet)) packet.reset();

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <cstring>
+
 #include "base/frame.h"
 #include "protocol/health.h"
 #include "protocol/packet_cipher.h"
@@ -149,7 +151,12 @@ struct DownlinkPacket {
 };
 
 /// Reads the cleartext header, which is authentic only once the packet has been decrypted.
-std::optional<MediaHeader> read_media_header(ByteSpan datagram);
+inline std::optional<MediaHeader> read_media_header(ByteSpan datagram) {
+  MediaHeader header;
+  if (datagram.size() <= sizeof header) return std::nullopt;
+  std::memcpy(&header, &datagram[1], sizeof header);
+  return header;
+}
 
 ByteSpan write_uplink(MediaHeader header, const UplinkPacket& packet, Cipher& cipher,
                       DatagramBuffer& buffer);

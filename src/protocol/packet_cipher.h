@@ -2,6 +2,7 @@
 
 #include <nettle/aes.h>
 
+#include "base/prefetch.h"
 #include "protocol/crypto.h"
 
 namespace cuckoo::protocol {
@@ -38,8 +39,7 @@ class PacketCipher final : public Cipher {
   /// Uses the first 16 bytes of `key`.
   explicit PacketCipher(const Key& key);
 
-  /// The number of this object's first bytes that a packet reads.
-  static size_t get_used_size() { return sizeof(PacketCipher); }
+  void prefetch_keys(size_t /*datagram_size*/) const { prefetch_object(*this); }
 
  private:
   void transform_body(Direction direction, const Nonce& nonce, ByteSpan input, uint8_t* output,

@@ -32,10 +32,8 @@ class MemberLink {
     return get_highest_counter() != 0 && newest_arrival_ > time;
   }
 
-  void prefetch_state() const {
-    prefetch_range(this, &unvalidated_byte_budget_);
-    prefetch_object(cipher_, SessionCipher::get_used_size());
-  }
+  void prefetch_state() const { prefetch_range(this, &unvalidated_byte_budget_); }
+  void prefetch_keys(size_t datagram_size) const { cipher_.prefetch_keys(datagram_size); }
 
  private:
   void follow_address(const SocketAddress& source, size_t datagram_size,

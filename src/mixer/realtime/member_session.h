@@ -21,6 +21,24 @@ struct MemberSession {
     protocol::DownlinkMix mix;
     PayloadRing::Reference payload;
   };
+  /// Consecutive frames that the room's view allows to be saved. It spares each of them a search of
+  /// the member's permits, which takes four dependent loads.
+  struct AllowedFrames {
+    /// Returns nothing if `stamp` is not one of the frames.
+    [[nodiscard]] std::optional<int64_t> find_capture_tick(Stamp stamp) const {
+      const int64_t offset = int64_t{stamp.frame_index} - first_stamp.frame_index;
+      if (stamp.take_number != first_stamp.take_number || stamp.segment != first_stamp.segment ||
+          offset < 0 || offset >= frame_count)
+        return std::nullopt;
+      return first_tick + offset;
+    }
+
+    Stamp first_stamp;
+    uint32_t frame_count = 0;
+    int64_t first_tick = 0;
+    MemberId member_id = 0;
+    protocol::CaptureClaim claim;
+  };
   struct Relay {
     /// When a relayed packet last arrived.
     Time last_time = Time::min();
@@ -80,7 +98,7 @@ struct MemberSession {
     saving_time = now;
   }
 
-  /// Loads what every packet uses.
+  /// Loads what every packet uses, except for the keys.
   void prefetch_header() const {
     link.prefetch_state();
     prefetch_client_state();
@@ -128,6 +146,7 @@ struct MemberSession {
   Time saving_time = Time::min();
   /// Lets a client clear its backlog at five times real time.
   TokenBucket save_limit{300, 600};
+  AllowedFrames allowed_frames;
   SaveWindow save_window;
   /// Both are indexed by tick modulo their size. 640 ms covers the largest lead plus deadline.
   std::array<LiveFrame, 32> live_frames;

@@ -42,12 +42,14 @@ void MixRoom::swap_view(Time now, std::shared_ptr<const RoomView>& view,
 }
 
 void MixRoom::copy_view_seats() {
-  occupied_seats_ = audible_seats_ = {};
+  occupied_seats_ = singer_seats_ = audible_seats_ = {};
   for (size_t index = 0; index < kMaxSeats; ++index) {
     const RoomView::Seat& member = view_->seats[index];
     if (member.member_id != 0) occupied_seats_.insert(index);
+    if (member.may_sing) singer_seats_.insert(index);
     if (member.may_sing && !member.is_muted) audible_seats_.insert(index);
     seats_[index].gain = member.gain;
+    if (seats_[index].session) seats_[index].session->allowed_frames = {};
   }
 }
 

@@ -36,8 +36,9 @@ class MixRoom {
   void prefetch_header() const;
   /// These load what an uplink packet uses. Each reads what the previous ones load.
   void prefetch_seat(size_t seat_index) const;
-  void prefetch_view(size_t seat_index) const;
-  void prefetch_takes(size_t seat_index) const;
+  void prefetch_delay_window(size_t seat_index) const {
+    deadline_controller_.prefetch_window(seat_index);
+  }
   /// The same for prepare_mix().
   void prefetch_occupied_seats() const;
   void prefetch_sessions() const;
@@ -109,10 +110,10 @@ class MixRoom {
 
   void record_client_state(Time arrival_time, MemberSession& session,
                            const protocol::UplinkPacket& packet);
-  /// Returns the tick at which `frame` was captured, if the member's permits allow saving it. Marks
-  /// it as refused if a resend cannot change that.
-  std::optional<Tick> admit_frame(Tick current_tick, MemberSession& session,
-                                  const protocol::UplinkFrame& frame, uint32_t applied_sequence);
+  /// True if the member's permits allow saving `frame`; session.allowed_frames then has its claim.
+  /// Marks it as refused if a resend cannot change that.
+  bool admit_frame(Tick current_tick, MemberSession& session, const protocol::UplinkFrame& frame,
+                   uint32_t applied_sequence);
   void save_frame(Time arrival_time, MemberSession& session, const protocol::UplinkFrame& frame,
                   uint32_t applied_sequence);
   void buffer_frame(Time arrival_time, MemberSession& session, const protocol::UplinkFrame& frame,
@@ -147,6 +148,10 @@ class MixRoom {
   void count_frame(Seat& seat, bool is_mixed, bool is_concealed);
   void skip_ticks(Tick tick_count);
   void advance_tick();
+  /// Ends a tick without members. A room that has long had none skips most of its ticks.
+  void finish_empty_tick();
+  /// Undoes that skip, when a member is heard.
+  void resume_ticks(Time now);
   /// Of the tick that has just been mixed.
   [[nodiscard]] protocol::SeatLevels read_seat_levels() const;
   void send_mix(Time now, MemberSession& session, const protocol::DownlinkMix& mix);
@@ -174,8 +179,11 @@ class MixRoom {
   /// Frames left with the writer, outside any save window, since it last saved any of this room.
   size_t orphaned_frame_count_ = 0;
   Tick next_tick_ = 0;
-  /// From the view: the seats that have a member, and those whose member may sing and is not muted.
+  /// The consecutive ticks that had no member to mix for.
+  uint32_t empty_tick_count_ = 0;
+  /// From the view: the seats that have a member, one who may sing, and one who is also not muted.
   SeatSet occupied_seats_;
+  SeatSet singer_seats_;
   SeatSet audible_seats_;
   /// The audible seats whose frame for `next_tick_` has not arrived.
   SeatSet awaited_seats_;

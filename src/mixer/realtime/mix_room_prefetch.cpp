@@ -12,17 +12,6 @@ void MixRoom::prefetch_seat(size_t seat_index) const {
   deadline_controller_.prefetch_seat(seat_index);
 }
 
-void MixRoom::prefetch_view(size_t seat_index) const {
-  prefetch_range(view_.get(), &view_->timeline);
-  prefetch_object(view_->seats[seat_index]);
-  deadline_controller_.prefetch_window(seat_index);
-}
-
-void MixRoom::prefetch_takes(size_t seat_index) const {
-  const auto& permits = view_->seats[seat_index].permits;
-  if (!permits.empty()) prefetch_object(permits.front());
-}
-
 void MixRoom::prefetch_occupied_seats() const {
   constexpr size_t kViewHeaderBytes = 128;
   prefetch_object(*view_, kViewHeaderBytes);
@@ -56,7 +45,10 @@ void MixRoom::prefetch_outputs() const {
   for (const size_t index : occupied_seats_) {
     const MemberSession* session = seats_[index].session.get();
     if (session == nullptr) continue;
+    constexpr size_t kTypicalOverheadBytes = 48;
+    const size_t mix_count = session->requests_repeats ? 2 : 1;
     session->prefetch_header();
+    session->link.prefetch_keys(kTypicalOverheadBytes + mix_count * kNominalPayloadBytes);
     session->prefetch_tick(next_tick_);
     deadline_controller_.prefetch_seat(index);
     const auto& previous_mix = session->sent_mixes[(next_tick_ - 1) % session->sent_mixes.size()];

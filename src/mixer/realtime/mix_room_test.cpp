@@ -174,6 +174,67 @@ TEST_F(MixRoomTest, RefusesFramesPastTheSkewOfAMuteAndPastTheSongsEnd) {
   EXPECT_FALSE(sessions[0]->save_window.get_progress().refused_serial);
 }
 
+TEST_F(MixRoomTest, SavesEachFrameByTheNewestPermit) {
+  view.sequence = 6;
+  pb::TakeDescription take;
+  take.set_number(5);
+  take.add_segments()->set_sequence(5);
+  take.mutable_segments(0)->set_take_number(5);
+  pb::Participant participant;
+  participant.add_windows()->set_first_tick(50);
+  auto& frames_to_save = thread.get_context().frames_to_save;
+  uint32_t serial = 0;
+  const auto find_saved_fence_number = [&](Stamp stamp) -> std::optional<uint32_t> {
+    protocol::UplinkPacket packet{.frame_count = 1};
+    packet.frames[0] = {.serial = ++serial, .stamp = stamp, .payload = payload};
+    room.receive_uplink(start_time, *sessions[1], packet, true);
+    if (frames_to_save.get_front() == nullptr) return std::nullopt;
+    const FrameToSave frame = *frames_to_save.get_front();
+    frames_to_save.pop();
+    EXPECT_EQ(frame.member_id, 2);
+    return frame.claim.fence_number;
+  };
+  view.seats[1].permits = {{take, participant, 1}};
+  post_view();
+  for (const Stamp refused_stamp : {Stamp{5, 49, 5}, {6, 61, 5}, {5, 61, 4}, {5, kTick + 15, 5}}) {
+    EXPECT_EQ(find_saved_fence_number({5, 60, 5}), 0);
+    EXPECT_FALSE(find_saved_fence_number(refused_stamp));
+  }
+  EXPECT_EQ(find_saved_fence_number({5, 60, 5}), 0);
+
+  participant.set_fence_number(1);
+  participant.mutable_windows(0)->set_end_tick(62);
+  view.seats[1].permits = {{take, participant, 1}};
+  post_view();
+  EXPECT_EQ(find_saved_fence_number({5, 61, 5}), 1);
+  EXPECT_FALSE(find_saved_fence_number({5, 62, 5}));
+}
+
+TEST_F(MixRoomTest, RoomWithoutMembersSkipsTicksButMixesTheFirstFrameOfOneWhoReturns) {
+  const auto run_until = [&](Time end_time) {
+    int call_count = 0;
+    for (; room.get_due_time() < end_time; ++call_count) {
+      const Time now = room.get_due_time();
+      if (const size_t job_count = room.prepare_mix(now, jobs))
+        room.finish_mix(now, {std::span(jobs).first(job_count)});
+    }
+    return call_count;
+  };
+  constexpr Duration kAbsence = 40500ms;
+  run_until(deadline_time + kAbsence - 20s);
+  EXPECT_EQ(run_until(deadline_time + kAbsence), 20);
+
+  constexpr Tick kReturnTick = kTick + kAbsence / kFrameDuration;
+  const uint64_t late_mix_count = thread.get_context().counters.late_mixes;
+  protocol::UplinkPacket packet{.is_capturing = true, .frame_count = 1};
+  packet.frames[0] = {.tick = kReturnTick, .payload = payload};
+  room.receive_uplink(start_time + kAbsence, *sessions[0], packet, true);
+  ASSERT_EQ(room.get_due_time(), deadline_time + kAbsence);
+  ASSERT_EQ(room.prepare_mix(room.get_due_time(), jobs), 1);
+  EXPECT_EQ(jobs[0].input_state, engine::InputState::kPresent);
+  EXPECT_EQ(thread.get_context().counters.late_mixes, late_mix_count);
+}
+
 TEST_F(MixRoomTest, SendsNoMixOfASegmentThatAMemberHasLeft) {
   constexpr uint32_t kMissedSegment = 5;
   protocol::UplinkPacket packet{

@@ -14,6 +14,10 @@ constexpr Duration kMaxDeadlineStep = 10ms;
 constexpr Tick kMinConcealedTicks = 3;
 /// No client would play a mix that is later than this, so the tick is skipped.
 constexpr Duration kMaxMixLateness = 100ms;
+/// After this many ticks without members, the deadline has stopped changing.
+constexpr uint32_t kEmptyTicksBeforeIdle = 150;
+/// Such a room then handles one tick in this many.
+constexpr Tick kIdleTickStride = 50;
 
 }  // namespace
 
@@ -95,7 +99,7 @@ size_t MixRoom::prepare_mix(Time now, std::span<engine::MemberJob, kMaxSeats> jo
     if (prepare_member(now, index, stamp, jobs[job_count])) ++job_count;
   }
   if (lateness > kLateMixThreshold) context_.counters.late_mixes += job_count;
-  if (job_count == 0) advance_tick();
+  if (job_count == 0) finish_empty_tick();
   return job_count;
 }
 
@@ -155,6 +159,18 @@ void MixRoom::advance_tick() {
   find_awaited_seats();
   deadline_ = std::clamp(deadline_controller_.advance_tick(), deadline_ - kMaxDeadlineStep,
                          deadline_ + kMaxDeadlineStep);
+}
+
+void MixRoom::finish_empty_tick() {
+  if (empty_tick_count_ == kEmptyTicksBeforeIdle) return skip_ticks(kIdleTickStride);
+  ++empty_tick_count_;
+  advance_tick();
+}
+
+void MixRoom::resume_ticks(Time now) {
+  if (std::exchange(empty_tick_count_, 0) < kEmptyTicksBeforeIdle) return;
+  next_tick_ = get_tick_at(ownership_.to_room_time(now) - deadline_);
+  find_awaited_seats();
 }
 
 void MixRoom::finish_mix(Time now, const engine::RoomJob& job) {

@@ -36,6 +36,7 @@ bool MixRoom::admit_hello(Time arrival_time, ByteSpan datagram) {
 void MixRoom::receive_uplink(Time arrival_time, MemberSession& session,
                              const protocol::UplinkPacket& packet, bool is_newest,
                              bool adapts_deadline) {
+  resume_ticks(arrival_time);
   if (packet.epoch > ownership_.get_epoch() &&
       ownership_.needs_member_report(arrival_time, packet.epoch, *view_) &&
       seats_[session.seat_index].epoch_limit.try_consume(arrival_time)) {
@@ -46,7 +47,7 @@ void MixRoom::receive_uplink(Time arrival_time, MemberSession& session,
   }
   if (is_newest) record_client_state(arrival_time, session, packet);
   for (const protocol::UplinkFrame& frame : std::span(packet.frames).first(packet.frame_count)) {
-    if (!view_->seats[session.seat_index].may_sing) break;
+    if (!singer_seats_.contains(session.seat_index)) break;
     if (frame.stamp.is_recorded() && !frame.is_reduced && ownership_.is_primary())
       save_frame(arrival_time, session, frame, packet.applied_sequence);
     buffer_frame(arrival_time, session, frame, packet.lead, adapts_deadline);
@@ -104,33 +105,37 @@ void MixRoom::follow_announcements(ByteSpan announcements) {
                                                 context_.secrets, room_id_, announcements);
 }
 
-std::optional<Tick> MixRoom::admit_frame(Tick current_tick, MemberSession& session,
-                                         const protocol::UplinkFrame& frame,
-                                         uint32_t applied_sequence) {
+bool MixRoom::admit_frame(Tick current_tick, MemberSession& session,
+                          const protocol::UplinkFrame& frame, uint32_t applied_sequence) {
   const Stamp stamp = frame.stamp;
+  // A frame from the future could outlast a mute, so it waits until the client resends it.
+  const int64_t end_tick = current_tick + protocol::kCaptureSkewTicks;
+  MemberSession::AllowedFrames& allowed = session.allowed_frames;
+  if (const std::optional<int64_t> tick = allowed.find_capture_tick(stamp)) return *tick < end_tick;
+
   const RoomView::Seat& member = view_->seats[session.seat_index];
   const auto permit = std::ranges::find(member.permits, stamp.take_number,
                                         &protocol::CapturePermit::get_take_number);
-  if (permit == member.permits.end()) return std::nullopt;
-  if (protocol::is_declaration(stamp)) return current_tick;
+  if (permit == member.permits.end()) return false;
+  allowed = {.first_stamp = stamp, .member_id = member.member_id, .claim = permit->get_claim()};
+  if (protocol::is_declaration(stamp)) return true;
   const std::optional<int64_t> tick = permit->find_capture_tick(stamp);
-  // A frame from the future could outlast a mute, so it waits until the client resends it.
-  if (!tick || *tick >= current_tick + protocol::kCaptureSkewTicks) return std::nullopt;
-  if (permit->is_in_song(stamp) && permit->allows_tick(*tick)) return static_cast<Tick>(*tick);
+  if (!tick || *tick >= end_tick) return false;
+  allowed.first_tick = *tick;
+  allowed.frame_count = permit->count_allowed_frames(stamp, *tick);
+  if (allowed.frame_count > 0) return true;
   // A client that is ahead may know of an unmute.
   if (applied_sequence <= view_->sequence) session.save_window.mark_refused(frame.serial);
-  return std::nullopt;
+  return false;
 }
 
 void MixRoom::save_frame(Time arrival_time, MemberSession& session,
                          const protocol::UplinkFrame& frame, uint32_t applied_sequence) {
   const Stamp stamp = frame.stamp;
-  const RoomView::Seat& member = view_->seats[session.seat_index];
   const Tick current_tick = get_tick_at(ownership_.to_room_time(arrival_time));
-  if (!session.save_window.can_accept(frame.serial)) return;
-  const std::optional<Tick> capture_tick =
-      admit_frame(current_tick, session, frame, applied_sequence);
-  if (!capture_tick) return;
+  if (!session.save_window.can_accept(frame.serial) ||
+      !admit_frame(current_tick, session, frame, applied_sequence))
+    return;
   session.record_frame_to_save(arrival_time, stamp.take_number, frame.serial);
   FrameToSave* slot = context_.frames_to_save.get_free_slot();
   if (slot == nullptr || !session.save_limit.try_consume(arrival_time)) {
@@ -141,11 +146,9 @@ void MixRoom::save_frame(Time arrival_time, MemberSession& session,
   if (slot->releases_earlier_frames) discard_unsaved_frames();
   slot->room_id = room_id_;
   slot->receipt = uint64_t{session.link.get_session_id()} << 32 | frame.serial;
-  slot->member_id = member.member_id;
+  slot->member_id = session.allowed_frames.member_id;
   slot->stamp = stamp;
-  slot->claim = std::ranges::find(member.permits, stamp.take_number,
-                                  &protocol::CapturePermit::get_take_number)
-                    ->get_claim();
+  slot->claim = session.allowed_frames.claim;
   slot->payload.assign(frame.payload);
   context_.frames_to_save.push();
   session.save_window.mark_accepted(frame.serial);

@@ -68,6 +68,7 @@ MixThread::MixThread(uint32_t own_id, std::span<const protocol::Key> secrets, ui
   rooms_.reserve(session_capacity);
   due_times_.reserve(session_capacity);
   due_indices_.reserve(session_capacity);
+  nearly_due_indices_.reserve(session_capacity);
   prefault_channels(*context_.engine, seat_limit);
 }
 
@@ -131,6 +132,7 @@ void MixThread::prefetch_receivers(std::span<const ByteSpan> datagrams) {
     const MemberSession* session = sessions_[header->session_id % sessions_.size()];
     if (session == nullptr) continue;
     session->prefetch_header();
+    session->link.prefetch_keys(datagram.size());
     found_sessions[session_count++] = session;
   }
   const auto sessions = std::span(found_sessions).first(session_count);
@@ -139,8 +141,8 @@ void MixThread::prefetch_receivers(std::span<const ByteSpan> datagrams) {
     session->room->prefetch_header();
     session->room->prefetch_seat(session->seat_index);
   }
-  for (const MemberSession* session : sessions) session->room->prefetch_view(session->seat_index);
-  for (const MemberSession* session : sessions) session->room->prefetch_takes(session->seat_index);
+  for (const MemberSession* session : sessions)
+    session->room->prefetch_delay_window(session->seat_index);
 }
 
 void MixThread::receive_datagram(Time arrival_time, const SocketAddress& source,
@@ -237,17 +239,25 @@ void MixThread::send_heartbeats(Time now) {
   context_.counters.heartbeat_peers = context_.peers.get_peer_count();
 }
 
-void MixThread::find_due_rooms(Time earliest, Time latest) {
+Time MixThread::find_due_rooms(Time now) {
+  const Time nearly_due_time = now + (MixRoom::kMaxMixEarliness - MixRoom::kDueEarliness);
+  Time later_due_time = Time::max();
   due_indices_.clear();
-  for (uint32_t index = 0; index < due_times_.size(); ++index) {
-    if (due_times_[index] > latest || due_times_[index] < earliest) continue;
-    due_indices_.push_back(index);
-    rooms_[index]->prefetch_header();
+  nearly_due_indices_.clear();
+  uint32_t index = 0;
+  for (const Time due_time : due_times_) {
+    if (due_time > nearly_due_time) {
+      later_due_time = std::min(later_due_time, due_time);
+    } else {
+      (due_time <= now ? due_indices_ : nearly_due_indices_).push_back(index);
+      rooms_[index]->prefetch_header();
+    }
+    ++index;
   }
+  return later_due_time;
 }
 
 MixBatch MixThread::select_batch(Time now) {
-  find_due_rooms(Time::min(), now);
   const auto urgent =
       std::span(due_indices_).first(std::min(due_indices_.size(), MixBatch::kMaxRoomCount));
   std::ranges::partial_sort(due_indices_, due_indices_.begin() + std::ssize(urgent), {},
@@ -264,8 +274,7 @@ MixBatch MixThread::select_batch(Time now) {
   for (const uint32_t index : urgent) batch.try_add_room(*rooms_[index], now);
   if (batch.get_rooms().size() < due_indices_.size() || !batch.is_partly_filled()) return batch;
   // Spare lanes cost as much as used ones.
-  find_due_rooms(now + 1ns, now + (MixRoom::kMaxMixEarliness - MixRoom::kDueEarliness));
-  for (const uint32_t index : due_indices_) {
+  for (const uint32_t index : nearly_due_indices_) {
     if (rooms_[index]->is_mixable(now)) batch.try_add_room(*rooms_[index], now);
   }
   return batch;
@@ -319,10 +328,10 @@ Time MixThread::run_due_work(Time now) {
     send_heartbeats(now);
     return now;
   }
+  Time next_due = find_due_rooms(now);
   mix_due_rooms(now);
-
-  Time next_due = Time::max();
-  for (const Time due_time : due_times_) next_due = std::min(next_due, due_time);
+  for (const uint32_t index : due_indices_) next_due = std::min(next_due, due_times_[index]);
+  for (const uint32_t index : nearly_due_indices_) next_due = std::min(next_due, due_times_[index]);
   if (next_due <= now || tasks_.get_front() != nullptr) return now;
   // The arrival of a room's last frame advances its due time, but does not wake the thread.
   return std::clamp(std::min(next_due - MixRoom::kDueEarliness, next_heartbeat_), now + kWakeUpStep,

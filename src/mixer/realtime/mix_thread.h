@@ -59,8 +59,8 @@ class MixThread final : public MixLoop {
   void unregister_session(const MemberSession* session);
   void run_tasks(Time now);
   void send_heartbeats(Time now);
-  /// Sets due_indices_ to the rooms with a due time in this closed interval.
-  void find_due_rooms(Time earliest, Time latest);
+  /// Sets due_indices_ and nearly_due_indices_. Returns the earliest due time of the other rooms.
+  Time find_due_rooms(Time now);
   /// The most urgent due rooms, and then rooms that are nearly due.
   MixBatch select_batch(Time now);
   void mix_due_rooms(Time now);
@@ -77,11 +77,13 @@ class MixThread final : public MixLoop {
   std::vector<MemberSession*> sessions_;
   /// Sorted by id.
   std::vector<std::pair<RoomId, MixRoom*>> room_index_;
-  /// Both are indexed by MixRoom::schedule_index. A scan of a few hundred times costs less than
+  /// Both are indexed by MixRoom::schedule_index. A scan of about a thousand times costs less than
   /// keeping a heap in order.
   std::vector<MixRoom*> rooms_;
   std::vector<Time> due_times_;
   std::vector<uint32_t> due_indices_;
+  /// Rooms that may be mixable, although they are not due.
+  std::vector<uint32_t> nearly_due_indices_;
 
   std::optional<Time> last_poll_;
   /// For how long this thread has run without getting a task.

@@ -13,8 +13,8 @@ class SessionCipher final : public protocol::Cipher {
   /// Uses the first 16 bytes of `key`.
   explicit SessionCipher(const protocol::Key& key);
 
-  /// The number of this object's first bytes that a packet can read on this CPU.
-  static size_t get_used_size();
+  /// Loads the keys that a datagram of `datagram_size` bytes reads on this CPU.
+  void prefetch_keys(size_t datagram_size) const;
 
  private:
   void transform_body(Direction direction, const Nonce& nonce, ByteSpan input, uint8_t* output,
