@@ -94,17 +94,17 @@ void PeerTable::send_heartbeats(bool is_overloaded) {
   is_overloaded_ = is_overloaded;
   for (Peer& peer : peers_) {
     send_heartbeat_part(peer);
-    peer.sent_counter = 0;
+    peer.next_counter = 0;
     if (peer.unanswered_count < kMaxUnansweredCount) ++peer.unanswered_count;
   }
 }
 
 void PeerTable::send_heartbeat_part(Peer& peer) {
-  if (peer.sent_counter == 0 || ++peer.sent_counter % kMaxHeartbeatParts == 0)
-    peer.sent_counter = ++heartbeat_number_ * kMaxHeartbeatParts;
+  if (peer.next_counter % kMaxHeartbeatParts == 0)
+    peer.next_counter = ++heartbeat_number_ * kMaxHeartbeatParts;
   protocol::DatagramBuffer buffer;
   protocol::WireWriter writer(buffer);
-  writer.transfer(protocol::PacketType::kHeartbeat, own_id_, peer.sent_counter, peer.id,
+  writer.transfer(protocol::PacketType::kHeartbeat, own_id_, peer.next_counter++, peer.id,
                   peer.unanswered_count);
   writer.transfer_flags(is_overloaded_);
   transfer_batch(writer, peer.outgoing);

@@ -73,8 +73,8 @@ class PeerTable {
     uint64_t highest_counter = 0;
     /// The datagrams received of the heartbeat that `highest_counter` belongs to.
     uint64_t received_part_mask = 0;
-    /// Of the last datagram sent of the current heartbeat, or 0.
-    uint64_t sent_counter = 0;
+    /// For the next datagram of the heartbeat being sent, or 0.
+    uint64_t next_counter = 0;
     uint64_t highest_relay_counter = 0;
     Time last_heard;
     /// Heartbeats sent since the last one was received: by this thread, and by the peer.
