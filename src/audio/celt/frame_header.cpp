@@ -145,17 +145,22 @@ class EnergyReader {
     IntLanes symbol = descend_tree<2>(distributions, value, is_intra_ & 1) &
                       (EnergyDistributions::kTreeSymbolCount - 1);
     const IntLanes row_offsets = is_intra_ & static_cast<int>(sizeof(EnergyDistribution));
-    while (true) {
-      const IntLanes bounds = gather_words(distributions.rows.data(), row_offsets + 2 * symbol);
-      const IntLanes low = bounds & 0xFFFF;
-      const IntLanes high = as_ints(as_uints(bounds) >> 16);
-      if (const LaneMask is_higher = value >= high; is_any_set(is_higher & active)) [[unlikely]] {
-        symbol -= is_higher;
-        continue;
+    const auto get_interval = [&](IntLanes symbols) HWY_ATTR {
+      const IntLanes bounds = gather_words(distributions.rows.data(), row_offsets + 2 * symbols);
+      return SymbolInterval{bounds & 0xFFFF, (bounds >> 16 & 0xFFFF) - (bounds & 0xFFFF)};
+    };
+    SymbolInterval interval = get_interval(symbol);
+    if (is_any_set(active & (value - interval.low >= interval.width))) [[unlikely]] {
+      // A bisection, because a sender could make a linear search take 78 steps in every band.
+      for (int step = std::bit_floor(unsigned{EnergyDistribution::kSymbolCount}); step > 0;
+           step /= 2) {
+        const IntLanes candidate = get_min(symbol + step, EnergyDistribution::kSymbolCount - 1);
+        symbol = get_interval(candidate).low <= value ? candidate : symbol;
       }
-      decoders_.consume_symbol({low, high - low}, division, active);
-      return symbol & active;
+      interval = get_interval(symbol);
     }
+    decoders_.consume_symbol(interval, division, active);
+    return symbol & active;
   }
 
   /// `nodes` index the search tree's level of kNodeCount nodes.
