@@ -1,5 +1,7 @@
 # Making the CELT coder fast
 
+[A later round](celt-latency.md) ran on Intel.
+
 ## Problem
 
 The first correct MDCT engine (963424c) took 9 to 13 us per member-frame, against an estimate of 5 and
