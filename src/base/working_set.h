@@ -5,6 +5,7 @@
 #include <cstdint>
 #include <cstring>
 #include <functional>
+#include <span>
 
 #include "base/prefetch.h"
 
@@ -22,7 +23,7 @@ inline void prefetch_captures(const std::function<void()>& callback) {
   std::memcpy(static_cast<void*>(&words), static_cast<const void*>(&callback), sizeof words);
   prefetch_bytes(words[0], 64);
   // For a timer of an emulated link, this is the packet.
-  prefetch_bytes(words[1], 320);
+  prefetch_bytes(words[1], 512);
 }
 
 /// The memory that a recurring callback is expected to touch. A thread that serves hundreds of
@@ -30,6 +31,11 @@ inline void prefetch_captures(const std::function<void()>& callback) {
 /// A missing or stale range costs only time.
 class WorkingSet {
  public:
+  struct Range {
+    uint64_t address : 48 = 0;
+    uint64_t size : 16 = 0;
+  };
+
   void clear() { range_count_ = 0; }
 
   void add_bytes(const void* address, size_t size) {
@@ -45,6 +51,7 @@ class WorkingSet {
     add_bytes(&first, reinterpret_cast<const char*>(&end) - reinterpret_cast<const char*>(&first));
   }
 
+  [[nodiscard]] std::span<const Range> get_ranges() const { return {ranges_.data(), range_count_}; }
   /// Loads what prefetch_ranges() reads.
   void prefetch_list() const { prefetch_bytes(this, sizeof(*this)); }
   void prefetch_ranges() const {
@@ -56,13 +63,8 @@ class WorkingSet {
   }
 
  private:
-  struct Range {
-    uint64_t address : 48 = 0;
-    uint64_t size : 16 = 0;
-  };
-
   size_t range_count_ = 0;
-  std::array<Range, 47> ranges_;
+  std::array<Range, 55> ranges_;
 };
 
 }  // namespace cuckoo
