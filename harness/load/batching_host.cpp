@@ -5,7 +5,8 @@
 
 namespace cuckoo::load {
 namespace {
-constexpr size_t kTypicalMixBytes = 256;
+/// A datagram with a mix and its repeat.
+constexpr size_t kTypicalArrivalBytes = 448;
 }  // namespace
 
 std::optional<BatchingHost::Window> BatchingHost::plan_window(const emulation::LinkProfile& link) {
@@ -24,15 +25,18 @@ std::optional<BatchingHost::Window> BatchingHost::plan_window(const emulation::L
 
 BatchingHost::BatchingHost(ClientHost& host, std::optional<Window> window)
     : host_(host), window_(window) {
-  arrival_set_.add_range(*this, arrival_bytes_);
-  arrival_set_.add_bytes(&arrival_bytes_, kTypicalMixBytes);
+  if (!window_) return;
+  // A buffer that grows leaves the working sets, which costs only time.
+  arrival_bytes_.reserve(4 * kMaxDatagramBytes);
+  arrival_set_.add_range(*this, handlers_);
+  arrival_set_.add_bytes(arrival_bytes_.data(), kTypicalArrivalBytes);
 }
 
 void BatchingHost::list_working_set(WorkingSet& working_set, bool is_departure) const {
-  if (!window_ || is_departure) return working_set.add_range(*this, clock_);
-  working_set.add_range(*this, arrival_bytes_);
-  working_set.add_bytes(&arrival_bytes_, kTypicalMixBytes);
-  working_set.add_range(handlers_, arrival_set_);
+  if (!window_) return working_set.add_range(*this, clock_);
+  if (is_departure) return;
+  working_set.add_range(*this, arrival_set_);
+  working_set.add_bytes(arrival_bytes_.data(), kTypicalArrivalBytes);
 }
 
 std::unique_ptr<DatagramSender> BatchingHost::open_socket(const WorkingSet& working_set,

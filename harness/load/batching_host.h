@@ -38,6 +38,7 @@ class BatchingHost final : public ClientHost {
   void schedule_client_timer(TimerKind kind, Time time, std::function<void()> callback,
                              const WorkingSet& working_set) override;
 
+  [[nodiscard]] bool has_batches() const { return window_.has_value(); }
   /// Adds what its own timers touch, or with `is_departure` those of departures.
   void list_working_set(WorkingSet& working_set, bool is_departure) const;
 
@@ -64,11 +65,11 @@ class BatchingHost final : public ClientHost {
   Time clock_ = Time::min();
   const WorkingSet* timer_set_ = &arrival_set_;
   /// The datagrams since the last batch, and their bytes in a row.
-  boost::container::small_vector<Arrival, 2> arrivals_;
-  boost::container::small_vector<uint8_t, 512> arrival_bytes_;
+  boost::container::small_vector<Arrival, 3> arrivals_;
+  std::vector<uint8_t> arrival_bytes_;
   boost::container::small_vector<DatagramHandler, 1> handlers_;
   /// Latest first.
-  boost::container::small_vector<Timer, 6> timers_;
+  boost::container::small_vector<Timer, 8> timers_;
   WorkingSet arrival_set_;
 };
 

@@ -25,6 +25,13 @@ ClientNetwork::ClientNetwork(ClientHost& host, Scheduler& scheduler, const Worki
   rebind_socket();
 }
 
+void ClientNetwork::list_departure_working_set(WorkingSet& working_set) const {
+  constexpr size_t kSocketBytes = 64;
+  working_set.add_range(*this, link_);
+  link_.list_departure_working_set(working_set);
+  if (socket_) working_set.add_bytes(socket_.get(), kSocketBytes);
+}
+
 void ClientNetwork::begin_outage() {
   ++outage_count_;
   change_profile(*profile_);

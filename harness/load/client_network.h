@@ -36,8 +36,8 @@ class ClientNetwork final : public session::ControlChannel, private PathSender {
   [[nodiscard]] bool is_offline() const override {
     return has_last_request_hit_outage_ || coordinators_->is_offline();
   }
-  /// Null after close_sockets().
-  [[nodiscard]] const DatagramSender* get_socket() const { return socket_.get(); }
+  /// Adds what a datagram touches when it leaves the uplink.
+  void list_departure_working_set(WorkingSet& working_set) const;
 
   /// Outages may overlap.
   void begin_outage();
@@ -69,19 +69,19 @@ class ClientNetwork final : public session::ControlChannel, private PathSender {
   const WorkingSet& socket_set_;
   ClientScheduler departure_scheduler_{host_, ClientHost::TimerKind::kDeparture, socket_set_};
   Observer& observer_;
-  const emulation::LinkProfile* profile_;
-  emulation::EmulatedLink link_;
-  std::unique_ptr<ControlChannel> coordinators_;
   /// The one with id 0, and its last path.
   std::unique_ptr<DatagramSender> socket_;
   Path socket_path_;
+  size_t pending_replay_count_ = 0;
+  const emulation::LinkProfile* profile_;
+  emulation::EmulatedLink link_;
+  std::unique_ptr<ControlChannel> coordinators_;
   std::unique_ptr<DatagramSender> previous_socket_;
   SocketTable further_sockets_;
   std::vector<uint64_t> unbroken_socket_ids_{0};
   size_t socket_count_ = 0;
   int outage_count_ = 0;
   bool has_last_request_hit_outage_ = false;
-  size_t pending_replay_count_ = 0;
 };
 
 }  // namespace cuckoo::load

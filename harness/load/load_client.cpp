@@ -54,6 +54,7 @@ LoadClient::LoadClient(RoomContext& room, MemberProfile profile, uint64_t seed)
                                                   profile_.ticket)) {
   record_bottlenecks(*profile_.link, history::kNever);
   network_.get_link().set_shared_bottlenecks(room.shared_bottlenecks[profile_.link]);
+  network_.get_link().set_packet_pool(room.host.get_packet_pool());
   const client::ClientEnvironment environment{app_scheduler_, random_, network_.get_link(),
                                               network_,       *spool_, *this};
   const history::ClientDescription& description = profile_.description;
@@ -163,13 +164,14 @@ void LoadClient::update_working_sets(uint32_t frame_index) {
     working_set->add_bytes(
         pending_uplinks_.data(),
         std::min<size_t>(pending_uplinks_.capacity(), 3) * sizeof(PendingUplink));
-    network_.get_link().list_working_set(*working_set);
     recorder_.list_socket_working_set(*working_set);
   }
   internal_set_.add_range(scheduler_, internal_set_);
-  socket_set_.add_object(scheduler_);
-  socket_set_.add_range(recorder_, clock_sample_);
-  if (const DatagramSender* socket = network_.get_socket()) socket_set_.add_bytes(socket, 64);
+  socket_set_.add_object(recorder_);
+  socket_set_.add_object(pending_uplinks_);
+  network_.list_departure_working_set(socket_set_);
+  // Without batches, an arrival enters the link at once.
+  if (!host_.has_batches()) socket_set_.add_range(scheduler_, clock_sample_);
   recorder_.list_working_set(internal_set_);
   member_->list_working_set(internal_set_);
   if (performer_) return;

@@ -6,6 +6,7 @@
 #include "base/http/http.h"
 #include "base/scheduler.h"
 #include "base/working_set.h"
+#include "emulation/link/packet_pool.h"
 #include "harness/load/cluster.h"
 
 namespace cuckoo::load {
@@ -41,6 +42,12 @@ class ClientHost {
                                      const WorkingSet& /*working_set*/) {
     get_scheduler().schedule_at(time, std::move(callback));
   }
+
+  /// For the emulated links of this host's clients.
+  emulation::PacketPool& get_packet_pool() { return packet_pool_; }
+
+ private:
+  emulation::PacketPool packet_pool_;
 };
 
 /// Where a workload runs: on real threads and processes, or in the simulator.

@@ -92,7 +92,7 @@ void EmulatedLink::forward_datagram(Direction direction, Time entry_time, const 
   CUCKOO_CHECK(datagram.size() <= kMaxDatagramBytes);
   Scheduler& scheduler = direction == Direction::kUplink ? *uplink_scheduler_ : scheduler_;
   for (int copy_index = 0; copy_index < (outcome.is_duplicated ? 2 : 1); ++copy_index) {
-    Packet& packet = acquire_packet();
+    Packet& packet = packet_pool_->acquire_packet();
     packet.transit = transit;
     packet.transit.is_duplicate = copy_index > 0;
     packet.path = path;
@@ -100,11 +100,6 @@ void EmulatedLink::forward_datagram(Direction direction, Time entry_time, const 
     std::copy_n(datagram.data(), datagram.size(), packet.bytes.data());
     scheduler.schedule_at(entry_time + outcome.delay, [this, &packet] { deliver_packet(packet); });
   }
-}
-
-EmulatedLink::Packet& EmulatedLink::acquire_packet() {
-  if (first_free_packet_ == nullptr) return *packets_.emplace_back(std::make_unique<Packet>());
-  return *std::exchange(first_free_packet_, first_free_packet_->next_free);
 }
 
 void EmulatedLink::deliver_packet(Packet& packet) {
@@ -115,13 +110,7 @@ void EmulatedLink::deliver_packet(Packet& packet) {
   } else {
     socket_.send_on_path(packet.path, datagram);
   }
-  packet.next_free = std::exchange(first_free_packet_, &packet);
-}
-
-void EmulatedLink::list_working_set(WorkingSet& working_set) const {
-  constexpr size_t kTypicalDatagramBytes = 256;
-  if (first_free_packet_ == nullptr) return;
-  working_set.add_range(*first_free_packet_, first_free_packet_->bytes[kTypicalDatagramBytes]);
+  packet_pool_->release_packet(packet);
 }
 
 }  // namespace cuckoo::emulation

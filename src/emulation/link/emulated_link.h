@@ -7,18 +7,9 @@
 #include "base/scheduler.h"
 #include "base/working_set.h"
 #include "emulation/link/bottleneck.h"
-#include "emulation/link/link_model.h"
+#include "emulation/link/packet_pool.h"
 
 namespace cuckoo::emulation {
-
-/// One datagram's passage through a link.
-struct Transit {
-  Direction direction = Direction::kUplink;
-  uint64_t serial = 0;  ///< Unique within the link. A duplicate has that of its original.
-  Time entry_time;
-  PacketOutcome outcome;
-  bool is_duplicate = false;
-};
 
 /// Sits between a client and its socket, and delays, drops and duplicates datagrams in both
 /// directions. It must live for as long as `scheduler` runs.
@@ -53,32 +44,28 @@ class EmulatedLink final : public PathSender {
   /// Describes the datagram that is being passed to the socket or the receiver.
   [[nodiscard]] const Transit& get_current_transit() const { return current_transit_; }
   void set_observer(Observer observer) { observer_ = std::move(observer); }
-  /// Adds the buffer that the next datagram is copied to.
-  void list_working_set(WorkingSet& working_set) const;
+  /// Call before the first datagram. `pool` must outlive the link, and serve only its thread.
+  void set_packet_pool(PacketPool& pool) { packet_pool_ = &pool; }
+  /// Adds what a datagram touches when it leaves the uplink.
+  void list_departure_working_set(WorkingSet& working_set) const {
+    working_set.add_range(*this, receiver_);
+  }
 
  private:
-  /// A delayed datagram. Packets are reused.
-  struct Packet {
-    Packet* next_free = nullptr;
-    Transit transit;
-    Path path;
-    uint16_t size = 0;
-    std::array<uint8_t, kMaxDatagramBytes> bytes{};
-  };
+  using Packet = PacketPool::Packet;
 
   PacketOutcome draw_outcome(Direction direction, Time entry_time, const Path& path,
                              size_t datagram_size);
   [[nodiscard]] bool is_blocked(const Path& path, size_t datagram_size) const;
   /// Turns a loss into a retransmission, behind which later datagrams wait.
   void apply_tcp(Direction direction, Time entry_time, uint64_t socket_id, PacketOutcome& outcome);
-  Packet& acquire_packet();
   void deliver_packet(Packet& packet);
   void forward_datagram(Direction direction, Time entry_time, const Path& path, ByteSpan datagram);
 
   Scheduler& scheduler_;
   Scheduler* uplink_scheduler_ = &scheduler_;
   PathSender& socket_;
-  Packet* first_free_packet_ = nullptr;
+  PacketPool* packet_pool_ = &own_packet_pool_;
   Transit current_transit_;
   Receiver receiver_;
   Observer observer_;
@@ -91,7 +78,7 @@ class EmulatedLink final : public PathSender {
   /// When each direction of each tunnel can next deliver.
   std::map<std::pair<uint64_t, Direction>, Time> tunnel_delivery_times_;
   uint64_t transit_count_ = 0;
-  std::vector<std::unique_ptr<Packet>> packets_;
+  PacketPool own_packet_pool_;
 };
 
 }  // namespace cuckoo::emulation
