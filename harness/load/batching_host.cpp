@@ -1,7 +1,6 @@
 #include "harness/load/batching_host.h"
 
 #include "base/frame.h"
-#include "harness/load/prefetcher.h"
 
 namespace cuckoo::load {
 namespace {
@@ -53,8 +52,6 @@ std::unique_ptr<DatagramSender> BatchingHost::open_socket(const WorkingSet& work
 }
 
 Time BatchingHost::get_client_time() {
-  // A client reads its clock all through its work.
-  Prefetcher::load_portion();
   return is_running_ ? clock_ : std::max(clock_, host_.get_client_time());
 }
 

@@ -2,8 +2,6 @@
 
 #include <utility>
 
-#include "harness/load/prefetcher.h"
-
 namespace cuckoo::load {
 
 void TimerWheel::add_timer(Time time, Timer timer) {
@@ -36,10 +34,9 @@ bool TimerWheel::run_slot(Time end_time) {
       if (timer->working_set != nullptr) timer->working_set->prefetch_list();
     }
     const Timer* next = find_timer(index + 1);
-    Prefetcher::start_loading(next != nullptr ? next->working_set : nullptr);
+    if (next != nullptr && next->working_set != nullptr) next->working_set->prefetch_ranges();
     // Destroying the callback now returns its captures to the allocator while they are cached.
     std::exchange(slot[index].callback, nullptr)();
-    Prefetcher::finish_loading();
   }
   slot.clear();
   spare_slots_.push_back(std::move(slot));

@@ -5,7 +5,6 @@
 #include <cstdint>
 #include <cstring>
 #include <functional>
-#include <span>
 
 #include "base/prefetch.h"
 
@@ -31,11 +30,6 @@ inline void prefetch_captures(const std::function<void()>& callback) {
 /// A missing or stale range costs only time.
 class WorkingSet {
  public:
-  struct Range {
-    uint64_t address : 48 = 0;
-    uint64_t size : 16 = 0;
-  };
-
   void clear() { range_count_ = 0; }
 
   void add_bytes(const void* address, size_t size) {
@@ -51,7 +45,6 @@ class WorkingSet {
     add_bytes(&first, reinterpret_cast<const char*>(&end) - reinterpret_cast<const char*>(&first));
   }
 
-  [[nodiscard]] std::span<const Range> get_ranges() const { return {ranges_.data(), range_count_}; }
   /// Loads what prefetch_ranges() reads.
   void prefetch_list() const { prefetch_bytes(this, sizeof(*this)); }
   void prefetch_ranges() const {
@@ -63,8 +56,13 @@ class WorkingSet {
   }
 
  private:
+  struct Range {
+    uint64_t address : 48 = 0;
+    uint64_t size : 16 = 0;
+  };
+
   size_t range_count_ = 0;
-  std::array<Range, 55> ranges_;
+  std::array<Range, 47> ranges_;
 };
 
 }  // namespace cuckoo
