@@ -62,7 +62,8 @@ Future<bool> RoomChurn::open_room(Room& room) {
   Random& random = clients_.random;
   api::NewRoom new_room;
   new_room.set_seat_count(2 + std::discrete_distribution({30, 24, 18, 11, 8, 4, 5})(random));
-  const auto create_room = [&] { return room.backend.create_room(new_room); };
+  const uint64_t idempotency_key = random() | 1;
+  const auto create_room = [&] { return room.backend.create_room(new_room, idempotency_key); };
   const auto created = co_await retry_call("create room", create_room);
   if (!created) co_return false;
   room.room_id = created->room_id();

@@ -65,9 +65,11 @@ Future<Result<api::Node>> ApiClient::retire_node(const std::string& node_id) {
       {.method = "DELETE", .target = "/v1/nodes/" + api::percent_encode(node_id)});
 }
 
-Future<Result<api::Room>> ApiClient::create_room(const api::NewRoom& room) {
+Future<Result<api::Room>> ApiClient::create_room(const api::NewRoom& room,
+                                                 uint64_t idempotency_key) {
   http::Request request = make_post_request("/v1/rooms", room);
-  request.headers["idempotency-key"] = fmt::format("{:016x}", random_());
+  if (idempotency_key == 0) idempotency_key = random_();
+  request.headers["idempotency-key"] = fmt::format("{:016x}", idempotency_key);
   return pool_.call_api<api::Room>(std::move(request), kAdmissionPolicy);
 }
 

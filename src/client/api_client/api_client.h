@@ -21,8 +21,8 @@ class ApiClient {
   /// Removes a node that is down from the status.
   Future<Result<api::Node>> retire_node(const std::string& node_id);
 
-  /// Fails with kNoCapacity if the room is refused.
-  Future<Result<api::Room>> create_room(const api::NewRoom& room);
+  /// Fails with kNoCapacity if the room is refused. Draws `idempotency_key` if it is 0.
+  Future<Result<api::Room>> create_room(const api::NewRoom& room, uint64_t idempotency_key = 0);
   Future<Result<api::Room>> get_room(RoomId room_id);
   Future<Result<std::vector<api::Room>>> list_rooms();
   Future<Result<api::Ticket>> create_ticket(RoomId room_id, const api::NewTicket& ticket);
