@@ -128,3 +128,12 @@ Run I held 550 to 680 takes a second through the last 13 minutes of its overload
   times, and is the next step towards ten times the peak. It changes every reader of the record.
 - Relays have not been run with 300 mixers, where they should gain most.
 - An indexer that lists again copies all 500,000 retained events, and not only those that it missed.
+
+## Members that settle
+
+The benchmark's members sent no packets, so once a seal waited for settled singers, every take waited 20 s. Keeping them connected is not possible on one machine:
+a primary sends 50 mixes a second to each member that it has heard in the last 10 s. Leaving the room would settle them, but changes the commands.
+Each member now opens a session with the primary after a stop, declares, settles and falls silent. A take then finishes 1.0 s after its stop.
+
+The 10 s of silent mixes cost a mix thread 2 ms per settlement (measured once, with 2,221 settlements on a busy machine), which extrapolates to 3 cores at twice the peak.
+Between settlements the members are absent, so no room skips its maintenance rounds, and the control thread's cost per room is overstated.

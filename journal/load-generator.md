@@ -117,6 +117,39 @@ A large run is bound by cache misses too, and its event heap alone took a tenth.
 tells what to prefetch. On 30 mixers for 6 s, with identical histories, three pairs of runs took 22.6, 19.9 and 28.4 CPU seconds
 before, and 21.1, 17.1 and 21.3 after. The rest is the production code, with no function above 3% but `malloc`.
 
+## The third round: 12 us is out of reach with sockets
+
+**The aim was missed again: 18.2 to 16.8 us.** Measured on three cores of a 2.1 GHz Xeon VM whose load average was 40 to 70, with `reference`'s links
+for 11 s, no fault, no audio room, and 746 clients on one thread. The versions alternated, and each row includes those above it. Most runs were invalid for late frames, with either version.
+
+| Version | us per datagram | Kept |
+|---|---|---|
+| Before | 17.5, 18.6, 18.4 | |
+| The next client's working set is prefetched in portions of 16 cache lines, into L2, during the current client's work (9647e756) | 18.9, 18.6, 18.3 | No |
+| One pool of link buffers per thread; a smaller working set for a departure | 19.6, 17.8, 17.4 | Yes |
+| `operator new` and `delete` cache small blocks per thread (`harness/block_cache`) | 17.0, 16.8, 16.7 | Yes |
+| A batch covers up to 40 ms instead of 20 | 17.7, 16.1, 17.3 | No: it takes slack from departures |
+
+With 432 clients on the thread, the first row took 20.8 to 21.5 us, and the kept changes 18.4 to 19.9. The noise hides the pool's gain in the table; in one profile each, user time over
+kernel time, which is steadier, went from 2.48 to 2.38 with the pool, and to 2.2 with the block cache. Removing the portions again changed that ratio by at most 0.04 in three pairs.
+Portions of 9 or 12 lines, other call sites, and shorter prefetches of the lists gained nothing either: the stalls only moved.
+
+The block cache helps the simulator more. Four mixers for 12 s took 13.6 and 14.3 CPU seconds before, and 11.4 and 12.0 after, with byte-identical histories.
+
+| Part, with 432 clients | us now | Floor |
+|---|---|---|
+| Kernel | 6.0 | 3.3, from the hot socket loops of the mixer's benchmark |
+| Prefetching | 2.3 | 1.9: 200 cache lines that were last used 20 ms ago load at 9.5 ns each (measured in a test program) |
+| Encryption | 1.0 | The same, with the client's cipher |
+| The client, the link and the recorder | 9.5 | No class has over 0.7 |
+
+So the first three alone have a floor of 6.2 us, and 12 would need that and a third off a flat profile. `sendmmsg` was not built, for the reasons above; at most 0.5 us is
+system call entry. The 30 us of a `reference` run of 2,000 singers included about 7 for the audio rooms, whose number does not grow with the run. Extrapolated, 12,000 singers
+need about 11 busy cores.
+
+After the load, a run of 818,000 frames took 8.4 us of CPU per frame (one run): 4.6 in the servers for both reads, 1.0 in the readers, and 2.2 to write and check the history.
+That extrapolates to 280 CPU seconds for 12,000 singers and 60 s. No function has over 6%, and it was left as it is.
+
 ## Start-up and read-back
 
 A 24 s run of 2,050 singers took 52 s on 13 cores: 8 to start, 4 to close, 14 to read every take twice and 2 to check.

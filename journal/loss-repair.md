@@ -57,3 +57,10 @@ pay: without them concealment is above the limit of 1%. The data saver makes tha
 110 kbit/s. Repeats are now left out only where they cannot help: behind a queue, on TLS, and after the
 resends of an outage. Repeating at a lower bitrate would reach the goal upward, but would put less than
 64 kbit/s into mixes on links that can carry it, and downward it would double the mixer's encoding.
+
+## Why 120 kbit/s needs a trade
+
+Calculated, not simulated. To repair any single lost packet within one further packet, that packet must carry a whole further frame: a streaming code
+with delay T and burst length B has at most the rate T / (T + B), here one half. So parity cannot be cheaper than a repeat at the same lag.
+On `reference`, 70% of the links need repair. A tick then averages 160 bytes of audio, 112 of repeats, 28 of IP and UDP, and 25 of header and tag:
+130 kbit/s without any protocol field. The goal needs more lag, more concealment, or repeats at a lower bitrate.
