@@ -90,6 +90,14 @@ frames, 6 ms of a full mixer. With a queueing discipline on both ends, a 40 ms s
 dropped nothing. The clients' end costs the shared cores 5 to 9 us per singer-frame, which on loopback
 is partly the mixer's.
 
+## Silent misconfiguration
+
+[Two causes of delay](bug-WRONG-42-violations-on-several-hosts.md#af_xdp) are removed or reported by the mixer. Two more followed from the guide, and now log a warning:
+
+- **Ports that are not steered.** The guide asked for steering only with several threads, but a card spreads one port over all its queues. Most datagrams then take the
+  socket, on a thread whose seats are priced for AF_XDP, and wait for another queue's timer. Steering them from the mixer was rejected: the rules' table is the operator's, and veth cannot test it.
+- **A firewall that drops the media port.** AF_XDP bypasses it, so audio flows, but the polling socket never learns its queue.
+
 ## What is left
 
 4.8 to 5.4 us against the budget of 4.0. By one profile's shares: 2.0 to receive, half of it veth's

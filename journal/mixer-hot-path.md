@@ -63,3 +63,64 @@ Scheduler switches, page faults and samples were traced on the mixers' cores.
 In that crash run, lateness p99.9 was 2.1 ms, and 4.6 after the fault. The harness attributed all 56 late mixes to
 stalls of the core. The single late window of a quiet Zen 3 run was not reproduced, so its cause is not proven. Some runs on the
 busy machine still missed a window, outside the traced seconds.
+
+## At 900 singers a thread
+
+Measured on an Intel Xeon (model 207) VM that other work kept busy, with `reference` on two mixers of which one was killed, so that
+the other held 905 to 920 singers. Unit: us per singer-frame. Runs of one build differ by up to 2 us, so a temporary build
+switched between variants every 20 ms, and timed each part with the time-stamp counter. Errors are standard errors of 108 to 541 pairs.
+
+| Part | Before | After | Floor |
+|---|---|---|---|
+| `recvmmsg` | 1.00 | 1.00 | 0.6 in a hot loop |
+| `sendmmsg`, with loopback delivery | 3.1 | 3.1 | 2.7 in a hot loop |
+| Handling an uplink packet | 1.15 | 0.86 | 0.3 by calculation: 0.09 to decrypt, 0.1 to parse, 0.1 to copy |
+| Scheduling, preparing and sending a mix | 1.12 | 1.08 | 0.4 by calculation |
+| Sleeping and the rest | 0.3 | 0.3 | |
+
+| Change | Gain | Kept |
+|---|---|---|
+| A session remembers the run of frames that its permit allows. The search had followed four pointers, of which two were not prefetched | 0.21 ± 0.01 | Yes |
+| Prefetching only the powers of the hash key that the packet's size needs: about 11 cache lines instead of 17 | 0.06 ± 0.02 on receiving, none on sending | Yes |
+| Flattening the packet reader and writer, one length check per varint, and an inline header reader | Their samples fell from 0.38, 0.39, 0.37 to 0.22, 0.25, 0.28; some moved to callers. The table above has the flattening in both columns | Yes |
+| One scan of the schedule per poll instead of three | 2.7 us a poll with 1,200 rooms, in a loop without sockets; 0.1 per singer-frame, extrapolated. Not in the table above | Yes |
+| A room that has mixed for nobody for 3 s handles one tick a second | In that loop, 31 to 42 us a second became 1.4 for a primary room | Yes |
+| Prefetching into L2 instead of L1, for more loads in flight | 0.01 ± 0.04 | No |
+| Prefetching three packets ahead, between decryptions, instead of in passes | -0.02 ± 0.02 | No |
+| Prefetching a member's keys while the previous member's mix is sent | 0.03 ± 0.02 | No |
+| Prefetching the save queue's slot a whole packet earlier | -0.01 ± 0.01 | No |
+| Not prefetching a session again after the engine | -0.05 ± 0.02 | No |
+| Delaying a partly filled batch by up to 1 ms | 0.03 ± 0.07 | No |
+| `sendto` instead of `sendmmsg`, which spares the kernel two copies of headers | -0.03 ± 0.05 | No |
+
+Whole builds, alternating, with the same codec; 5 s of samples each. The machine's noise exceeds the gain, so the last row is the one to read.
+
+| | Before | After |
+|---|---|---|
+| Mix thread | 13.7, 13.6, 14.2 | 12.5, 14.7, 14.9 |
+| Without the codec and the kernel | 2.40, 2.42, 2.69 | 1.96, 2.54, 2.58 |
+| The same, relative to the codec | 0.339, 0.348, 0.378 | 0.296, 0.337, 0.339 |
+
+A simulated `reference` run reports the same lag, concealment and gaps before and after, to the last digit.
+
+**Wrong guesses.**
+- *Batches are half empty.* At this load, over 80% have 30 to 32 of their 32 lanes in use.
+- *Prefetches wait for fill buffers.* Neither a lower cache level nor interleaving helped, and a third fewer lines of one object helped little.
+  What paid was to touch fewer objects. That points to TLB misses, which a guest's huge pages do not remove if the host maps it in small ones. There were no counters to confirm it.
+
+**What is left.** No function of the protocol has over 0.2 us. The kernel's 4.1 us are within 0.8 of its hot loop, and [no other interface](udp-io.md)
+is cheaper, so only AF_XDP removes much: its kernel part was 2.5 us in one run, for 0.3 to 0.4 more in user code.
+
+## More than 700 seats a thread
+
+A heartbeat was one datagram of 38 beacons, and each room has a beacon in every 16th. Beyond 608 rooms per peer the same rooms were always
+left out, and their standbys took them over. A heartbeat now has as many datagrams as it needs. Their counters share the high bits, so that a
+receiver accepts them once each in any order; with only the rule "higher than the last", reordering would have lost beacons. Older mixers read them as separate heartbeats.
+
+| Other constant | At 1,400 seats, by calculation |
+|---|---|
+| 1,024 notices for the control thread | Now 1.5 per seat, if that is more |
+| The socket's receive buffer | 115 ms of frames. Older ones are no longer mixed, and clients resend them for the take |
+| 4,096 AF_XDP receive buffers | 58 ms; later frames wait in the socket |
+| 8,192 cached next hops | Half full, standbys' clients included |
+| 2,048 datagrams read between two batches | 29 ms of frames, oldest first |
