@@ -116,6 +116,7 @@ is cheaper, so only AF_XDP removes much: its kernel part was 2.5 us in one run, 
 A heartbeat was one datagram of 38 beacons, and each room has a beacon in every 16th. Beyond 608 rooms per peer the same rooms were always
 left out, and their standbys took them over. A heartbeat now has as many datagrams as it needs. Their counters share the high bits, so that a
 receiver accepts them once each in any order; with only the rule "higher than the last", reordering would have lost beacons. Older mixers read them as separate heartbeats.
+Simulated, two mixers with 685 duets each passed every check of `reference`, with no false takeover.
 
 | Other constant | At 1,400 seats, by calculation |
 |---|---|
