@@ -22,10 +22,11 @@ Duration compute_thread_budget(double core_share) {
 
 uint32_t compute_thread_seat_limit(const SeatCosts& costs) {
   // Measured with workloads/worst-case.toml; see journal/seat-price.md. The overhead is kernel
-  // I/O, encryption, protocol and the control thread's share.
+  // I/O, encryption, protocol and the share of the control and writer threads.
   constexpr Duration kSocketOverheadPerMember = 20us;
   constexpr Duration kXdpOverheadPerMember = 13us;
-  constexpr Duration kControlCostPerMember = 2500ns;
+  // Measured in the busiest second of a takeover; see journal/saving-path.md.
+  constexpr Duration kControlCostPerMember = 1600ns;
   // The engine is this much slower while the core's other hardware thread is busy.
   const Duration price = costs.engine_cost_per_member * 3 / 2 +
                          (costs.uses_xdp ? kXdpOverheadPerMember : kSocketOverheadPerMember);

@@ -17,6 +17,10 @@ TEST(SeatPriceTest, AThreadGetsAtMostTheSeatsOfItsShareOfACore) {
   EXPECT_EQ(compute_limit(0.01), 0);
 }
 
+TEST(SeatPriceTest, TheControlThreadLimitsAMixerOfManyThreads) {
+  EXPECT_EQ(compute_thread_seat_limit({.engine_cost_per_member = 8us, .thread_count = 40}), 250);
+}
+
 TEST(SeatPriceTest, ACpuQuotaDoesNotChangeTheSeatsThatARelayedMemberTakes) {
   for (const RelayedMembers members :
        {RelayedMembers{.tunnel_count = 100}, RelayedMembers{.browser_count = 100}}) {
