@@ -130,7 +130,7 @@ test("friends sing from invitation links", async (t) => {
   const [host, guest] = await Promise.all([openLink(hostUrl), openLink(guestUrl)]);
 
   await t.test("a host and a guest join, and load the song", async () => {
-    await guest.waitForText("You're invited");
+    await guest.waitForText("You're invited", "#name-form");
     await guest.saveScreenshot("name");
     await Promise.all([host.requestSeat("Ana"), guest.requestSeat(MARKUP_NAME)]);
     await host.page.getByLabel("Song", { exact: true }).selectOption({ label: "Our <i>song</i>" });
@@ -228,6 +228,21 @@ test("friends sing from invitation links", async (t) => {
     await guest.waitForText("Our <i>song</i>", "#takes");
   });
 
+  await t.test("a guest who returns after a removal sees both ids for an erasure", async () => {
+    const getUserId = () =>
+      guest.page.locator("#members li", { hasText: "(you)" }).getAttribute("data-user-id");
+    const firstUserId = await getUserId();
+    await host.clickButton("Remove");
+    await host.clickButton("Only remove");
+    await guest.clickButton("Join again");
+    await guest.waitForText("Mute me", "#stage");
+    const userIds = [firstUserId, await getUserId()];
+    assert.notEqual(...userIds);
+    await host.page.locator(`[data-user-id="${userIds[1]}"]`).waitFor();
+    const text = await guest.page.locator("#guest-id").textContent();
+    assert.deepEqual(text.match(/guest-\w+/g), userIds);
+  });
+
   await t.test("the host mutes the guest, and removes the guest with the link", async () => {
     await host.clickButton("Mute");
     await guest.clickButton("Unmute me");
@@ -239,9 +254,11 @@ test("friends sing from invitation links", async (t) => {
     await guest.saveScreenshot("removed");
     await guest.clickButton("Join again");
     await guest.waitForText("This link no longer works.", "[role=alert]");
+    await guest.page.reload();
+    await guest.waitForText(/guest-\w+/, "#guest-id");
     await host.clickButton("New link");
     await guest.page.goto(await waitUntil(() => host.page.getByLabel("Guest link").inputValue()));
-    await guest.waitForText("You're invited");
+    await guest.waitForText("You're invited", "#name-form");
     await host.clickButton("Leave");
     await host.waitForText("You have left the room");
   });

@@ -30,6 +30,17 @@ function showScreen(name) {
   setVisible({ "#room": name === "stage", "#leave": name === "stage" });
 }
 
+/** @param {Visit} visit */
+function renderUserIds({ namesByUserId }) {
+  const entries = Object.entries(namesByUserId).map(([userId, name]) => `${userId} (${name})`);
+  const subject = entries.length > 1 ? "these ids" : "this id";
+  setText(
+    "#guest-id",
+    `To have your recordings erased, give the organizer ${subject}: ${entries.join(", ")}`,
+  );
+  setVisible({ "#guest-id": entries.length > 0 });
+}
+
 /** @returns {Promise<ClientPackage>} */
 async function loadClientPackage() {
   if (!isSecureContext)
@@ -49,9 +60,10 @@ async function openInvitation() {
   if (!/^[\w-]+$/.test(token)) throw new ApiError({ code: "unauthenticated", message: "no token" });
   const visit = loadVisit(token);
   renderTakes(visit?.takes ?? []);
+  if (visit) renderUserIds(visit);
   try {
     const { role } = await callApi(token, "invitation");
-    return visit ?? { role, name: "", takes: [] };
+    return visit ?? { role, name: "", namesByUserId: {}, takes: [] };
   } catch (/** @type {any} */ error) {
     // A guest's seat outlasts the invitation.
     if (visit?.guest && error.code !== "not_found") return visit;
@@ -74,6 +86,7 @@ async function joinRoom(clientPackage, visit) {
     // Another ticket gets no link to the takes that an earlier one attended.
     if (!visit.guest) visit.takes = visit.takes.filter(({ sharePath }) => sharePath);
     visit.guest = guest;
+    visit.namesByUserId[guest.user_id] = visit.name;
     save();
     await client.join(guest.ticket);
   } catch (error) {
@@ -83,11 +96,7 @@ async function joinRoom(clientPackage, visit) {
   } finally {
     clearTimeout(timer);
   }
-  setText(
-    "#guest-id",
-    `To have your recordings erased, give the organizer this id: ${guest.user_id}`,
-  );
-  setVisible({ "#guest-id": true });
+  renderUserIds(visit);
   showScreen("stage");
   const attendance = { role: visit.role, ticket: guest.ticket, takes: visit.takes, save };
   runStage(client, attendance).then(({ error, hasLeft }) => {

@@ -42,6 +42,10 @@ const MESSAGES = [
     "This room has closed. Ask the host for a new link.",
   ],
   [/the page was closed or left/, "You left the page, so the microphone was turned off."],
+  [
+    /real sample rate/,
+    "This device could not keep up with the sound, so your voice may have gaps or be off the beat. Close other apps before you sing again.",
+  ],
   [/^rate_limited/, "That was too fast. Wait a moment, and try again."],
   [/^unavailable|^no_capacity/, UNREACHABLE],
   [/^unknown_outcome/, "The server did not confirm that. Check your connection."],

@@ -41,8 +41,11 @@ function renderLyrics(lines, positionMs) {
  * @param {SongLoader} loader
  */
 function describeSongState(room, loader) {
-  if (loader.state === "unavailable") return "This song's music cannot be loaded.";
-  if (loader.state === "loading") return `Loading the music… ${Math.floor(100 * loader.progress)}%`;
+  // The microphone is recorded also while the track is missing.
+  const prefix = room.playback === "playing" ? "● Recording · " : "";
+  if (loader.state === "unavailable") return `${prefix}This song's music cannot be loaded.`;
+  if (loader.state === "loading")
+    return `${prefix}Loading the music… ${Math.floor(100 * loader.progress)}%`;
   if (room.playback !== "stopped") return room.playback === "paused" ? "Paused" : "● Recording";
   const isHost = room.members.some((member) => member.isSelf && member.role === "host");
   if (!room.song)

@@ -31,6 +31,8 @@ export interface Visit {
   role: Invitation["role"];
   name: string;
   guest?: { user_id: string; ticket: string; expires_unix_ms: number };
+  /** Each new ticket has a new user id, and an erasure needs all of them. */
+  namesByUserId: Record<string, string>;
   takes: { takeId: string; title: string; sharePath?: string }[];
 }
 

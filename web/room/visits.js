@@ -1,7 +1,7 @@
 // A guest who opens the link again gets the same ticket, and so the same seat and stem.
 /** @import { Visit } from "./types.js" */
 
-const KEY_PREFIX = "cuckoo-visit-1:";
+const KEY_PREFIX = "cuckoo-visit-2:";
 
 /**
  * @param {string} token The invitation's.
