@@ -6,6 +6,7 @@
 
 #include "app/config/etcd_connection.h"
 #include "platform/http_client.h"
+#include "platform/server/child_process.h"
 #include "platform/server/scheduling.h"
 #include "platform/tcp.h"
 
@@ -21,7 +22,7 @@ std::optional<Duration> get_retry_delay(ErrorCode code) {
 
 BenchmarkCluster::BenchmarkCluster(const BenchmarkClusterOptions& options)
     : processes({.data_directory = options.data_directory,
-                 .node_program = CUCKOO_PROGRAM,
+                 .node_program = platform::get_program_path().parent_path() / "cuckoo",
                  .mixer_count = options.mixer_count,
                  .mixer_thread_count = options.mixer_thread_count,
                  .base_port = options.base_port}) {
