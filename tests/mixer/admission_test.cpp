@@ -535,5 +535,20 @@ TEST_F(TunnelAdmissionTest, AdmittedMembersMoveToTunnels) {
   EXPECT_KNOWN_ISSUE("MISS-6", EXPECT_LE(load.reserved_seats(), load.seat_capacity()));
 }
 
+TEST(ControlLoadAdmissionTest, OverloadedControlThreadRefusesOnlyNewRooms) {
+  MixerCluster cluster;
+  ASSERT_TRUE(cluster.create_room(1, 2));
+  for (Duration elapsed{}; elapsed < 3s; elapsed += 10ms) {
+    cluster.mixers[0].control_cpu_time += 10ms;
+    cluster.run_for(10ms);
+  }
+  const Result<pb::RoomState> refusal = cluster.create_room(2, 2);
+  ASSERT_TRUE(refusal.has_error(ErrorCode::kNoCapacity));
+  EXPECT_EQ(refusal.error().message, "the mixer's control thread is overloaded");
+  EXPECT_TRUE(cluster.apply_command(1, make_command(pb::COMMAND_PLAY)));
+  cluster.run_for(1s);
+  EXPECT_TRUE(cluster.create_room(2, 2));
+}
+
 }  // namespace
 }  // namespace cuckoo::test

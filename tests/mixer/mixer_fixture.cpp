@@ -103,6 +103,7 @@ MixerHost::MixerHost(MixerCluster& cluster, const std::string& node_id, uint32_t
       .thread_seat_limit = MixerCluster::kThreadSeatLimit * seat_limit_factor};
   options.count_tunnel_datagrams = [this] { return tunnel_datagram_count; };
   options.count_browser_datagrams = [this] { return browser_datagram_count; };
+  options.read_cpu_time = [this] { return control_cpu_time; };
   options.create_engine = [](size_t capacity) {
     return engine::create_mix_engine(engine::kDefaultEngineKind, capacity);
   };

@@ -27,6 +27,7 @@ struct MixerHost final : DatagramSender {
   cluster::NodeDirectory directory;
   uint64_t tunnel_datagram_count = 0;
   uint64_t browser_datagram_count = 0;
+  Duration control_cpu_time{};
   std::unique_ptr<mixer::Mixer> mixer;
   bool is_mix_thread_hung = false;
   bool reaches_stores = true;
