@@ -42,7 +42,7 @@ polling, but a full queue or a hung thread would lose them. Instead a skipped ro
 which takes the room's snapshot and compares it with the quiet state. Any difference starts the real round 10 ms late.
 
 Rounds count time, so a room is quiet only once each of those counters has passed its last threshold. A new counter must be added to
-`RoomController::is_quiet()`. The isolation fence was missed at first for that reason.
+`RoomController::may_skip_rounds()`. The isolation fence was missed at first for that reason.
 
 ## Not built
 
