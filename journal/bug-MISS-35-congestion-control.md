@@ -41,7 +41,25 @@ the last 30 s.
 `ClientLinkTest.FalseAlarmsAndRepeatsBuildNoLastingQueueOnALossyLink` pools 12 seeds against the promised 3%.
 `BottleneckTest.ALinkThatCarriesOneCopyKeepsTheFullBitrate` covers the bitrate.
 
-## Still open
+## Concealment at 64 kbit/s
 
-`At64KilobitsBothVoicesAreHeardAndTheOriginalsAreSaved` exceeds its 10% at 4 of seeds 1 to 40, with up to 20%. At f00763d it did so at 5 of
-seeds 1 to 30, with up to 26%.
+`At64KilobitsBothVoicesAreHeardAndTheOriginalsAreSaved` exceeded its 10% at 13 of seeds 1 to 100. At f00763d it did so at 5 of seeds 1 to 30.
+
+**Cause.** Under a limit, the controller backed off at about 25 ms of queue, but the mixer does not wait for queued frames. In the trace of seed 1, the
+limit reached the link's rate and the queue then stood at 20 to 24 ms for 0.7 s. Every frame was concealed meanwhile, once in each cycle of 5 s.
+
+**Fix.** The threshold is 3 ms plus the time for 80 bytes, in place of 160. The table covers seeds 1 to 60, and the last column 12 seeds of two singers behind 150 and 260 kbit/s.
+
+| Threshold, besides twice the jitter | Hold ends with the queue | Mean concealed, % | Seeds above 5% | Seeds above 10% | Mean distance from an equal share |
+|---|---|---|---|---|---|
+| 3 ms and 160 bytes | Yes | 5.2 | 27 | 7 | 0.007 |
+| 3 ms and 120 bytes | Yes | 3.4 | 16 | 0 | 0.010 |
+| 120 bytes | Yes | 2.4 | 7 | 0 | 0.005 |
+| 3 ms and 80 bytes | Yes | 1.8 | 1 | 0 | 0.011 |
+| **3 ms and 80 bytes (kept)** | No | 1.9 | 1, with 5.8% | 0 | 0.011 |
+| 80 bytes | Yes | 1.0 | 0 | 0 | 0.010 |
+
+Without the 3 ms, the threshold of a fast link would be under 3 ms. That was not measured, so the constant stays.
+
+**Wrong guess.** That the hold after a backoff was the cause. It lasts for the round trip of the full queue, 3 s, and lets a second queue grow. That one
+drained before the measured period, and ending the hold with the first queue gained only 0.15 percentage points.

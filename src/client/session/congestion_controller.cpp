@@ -14,7 +14,8 @@ constexpr Duration kMaxJitterSample = 40ms;
 constexpr Duration kFirstQueueThreshold = 40ms;
 constexpr Duration kQueueThreshold = 3ms;
 /// The time for this many bytes at the limit is added, so that the fastest sender yields first.
-constexpr double kQueueThresholdBytes = 160;
+/// The mixer does not wait for queued frames, so all are concealed between its slack and this sum.
+constexpr double kQueueThresholdBytes = 80;
 /// Frames behind a longer queue miss the mix, so draining it comes before the bitrate.
 constexpr Duration kLongQueueDelay = 200ms;
 /// Besides half the jitter, the change over three intervals within which a delay is constant.
