@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 
 #include "harness/checker/checker.h"
+#include "harness/checker/failovers.h"
 #include "harness/simulated_testbed/simulate.h"
 #include "harness/workload/workload_file.h"
 
@@ -26,6 +27,19 @@ workload::Workload make_pausing_workload(uint64_t seed) {
   return workload;
 }
 
+/// Can be below the fault's `room_count`, which includes rooms that lost only a mixing standby.
+uint64_t count_takeovers_of_fault(const history::History& history, uint32_t fault_index) {
+  uint64_t takeover_count = 0;
+  for (const history::RoomHistory& room : history.rooms) {
+    for (const checker::Failover& failover : checker::find_failovers(room, history.run)) {
+      if (failover.fault_index == fault_index && failover.takeover_time &&
+          failover.start < room.close_time)
+        ++takeover_count;
+    }
+  }
+  return takeover_count;
+}
+
 class NetworkStallTest : public testing::TestWithParam<int> {
  protected:
   /// Expects the promises that do not depend on the network's delay, and every gap within 300 ms.
@@ -38,9 +52,10 @@ class NetworkStallTest : public testing::TestWithParam<int> {
     const checker::Summary summary = checker::summarize_history(*history, 1);
     const checker::GroupFigures totals = summary.compute_totals();
     const auto kill = std::ranges::find(summary.run.faults, "kill", &history::FaultRecord::action);
-    const checker::FaultFigures& crash = summary.faults.at(kill - summary.run.faults.begin());
+    const auto kill_index = static_cast<uint32_t>(kill - summary.run.faults.begin());
+    const checker::FaultFigures& crash = summary.faults.at(kill_index);
     room_count_ = totals.rooms_admitted;
-    extra_takeover_count_ = totals.takeover_count - crash.room_count;
+    extra_takeover_count_ = totals.takeover_count - count_takeovers_of_fault(*history, kill_index);
     fmt::print(
         "{} rooms, {} changes of primary besides the crash; longest gap {:.0f} ms at the crash, "
         "{:.0f} ms overall; {:.2f}% concealed; uplink {} kbit/s\n",
