@@ -47,6 +47,9 @@ All mixers share the key, which costs nothing: they share the secret, and the pa
 
 A quick return is impossible within that penalty, so WebSocket has to carry the song meanwhile.
 
+A killed primary used to spend four of those failures within 3 s, so a short block of UDP just afterwards cost the 90 s, and failed `faults_test.js` in 1 of 3 runs on a loaded machine.
+A mixer that fails while another's datagrams arrive now has its own, longer delays.
+
 ## Four ways in which any peer could abort the mixer
 
 Debian's ngtcp2 0.12.1 keeps its assertions, and a peer without a ticket reached four of them.

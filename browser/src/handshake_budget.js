@@ -2,6 +2,10 @@
 const FAILURE_MEMORY_MS = 300_000;
 /** By the number of remembered failures. With more, a retry waits until one is forgotten. */
 const RETRY_DELAYS_MS = [0, 500, 1000, 1000, 10_000, 45_000, 90_000];
+/** A handshake that fails this soon after another connection's datagram did not fail for lack of UDP. */
+const UDP_EVIDENCE_MS = 2000;
+/** By the number of such failures of one mixer. They must leave the budget to the other mixers. */
+const DEAD_MIXER_DELAYS_MS = [2000, 30_000, 90_000];
 
 /**
  * Rations a page's WebTransport handshakes. Chromium delays each by 10 ms, doubled for each recent
@@ -14,6 +18,17 @@ export class HandshakeBudget {
   #failedUrls = new Set();
   /** @type {number[]} */
   #failureTimes = [];
+  /** @type {Map<string, { failureCount: number, retryTime: number }>} */
+  #deadMixersByUrl = new Map();
+  #datagramTime = -Infinity;
+
+  /**
+   * Call it for each datagram that arrives over WebTransport.
+   * @param {number} nowMs
+   */
+  recordDatagram(nowMs) {
+    this.#datagramTime = nowMs;
+  }
 
   /**
    * If this returns true, call `finishHandshake` later.
@@ -26,6 +41,7 @@ export class HandshakeBudget {
     const isRetryDue =
       this.#pendingUrls.size === 0 && nowMs >= (this.#failureTimes.at(-1) ?? 0) + delayMs;
     if (this.#pendingUrls.has(url) || (this.#failedUrls.has(url) && !isRetryDue)) return false;
+    if (nowMs < (this.#deadMixersByUrl.get(url)?.retryTime ?? 0)) return false;
     this.#pendingUrls.add(url);
     return true;
   }
@@ -37,7 +53,18 @@ export class HandshakeBudget {
    */
   finishHandshake(url, nowMs, isSuccess) {
     this.#pendingUrls.delete(url);
-    if (isSuccess) return this.#failedUrls.clear();
+    if (isSuccess) {
+      this.#deadMixersByUrl.delete(url);
+      return this.#failedUrls.clear();
+    }
+    if (nowMs - this.#datagramTime < UDP_EVIDENCE_MS) {
+      const failureCount = this.#deadMixersByUrl.get(url)?.failureCount ?? 0;
+      const delayMs = DEAD_MIXER_DELAYS_MS[Math.min(failureCount, DEAD_MIXER_DELAYS_MS.length - 1)];
+      this.#deadMixersByUrl.set(url, {
+        failureCount: failureCount + 1,
+        retryTime: nowMs + delayMs,
+      });
+    }
     this.#failedUrls.add(url);
     this.#failureTimes.push(nowMs);
   }

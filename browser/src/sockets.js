@@ -49,6 +49,7 @@ function connectWebTransport(url, serverCertificateHashes, { onOpen, onDatagram,
     onOpen();
     const reader = datagrams.readable.getReader();
     for (let read = await reader.read(); !read.done; read = await reader.read()) {
+      handshakeBudget.recordDatagram(performance.now());
       onDatagram(read.value);
     }
   };

@@ -39,3 +39,15 @@ test("a new mixer is tried at once, and its success ends the wait for the others
   budget.finishHandshake("new", nowMs, true);
   assert.ok(URLS.every((url) => budget.tryStartHandshake(url, nowMs)));
 });
+
+test("a dead mixer beside a live one takes two failures in 30 s", () => {
+  const budget = new HandshakeBudget();
+  let failureCount = 0;
+  for (let nowMs = 0; nowMs < 30_000; nowMs += 250) {
+    budget.recordDatagram(nowMs);
+    if (!budget.tryStartHandshake("primary", nowMs)) continue;
+    budget.finishHandshake("primary", nowMs, false);
+    failureCount += 1;
+  }
+  assert.equal(failureCount, 2);
+});
