@@ -406,6 +406,18 @@ paths:
           description: OK
           content: {application/json: {schema: {$ref: "#/components/schemas/EventPage"}}}
         default: {$ref: "#/components/responses/Error"}
+  /v1/takes:
+    get:
+      operationId: list_takes
+      summary: List all finished takes, newest first
+      parameters:
+        - $ref: "#/components/parameters/Limit"
+        - $ref: "#/components/parameters/PageToken"
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {$ref: "#/components/schemas/TakePage"}}}
+        default: {$ref: "#/components/responses/Error"}
   /v1/takes/{take_id}:
     get:
       operationId: get_take
@@ -1021,11 +1033,21 @@ components:
         next_page_token: {type: string}
     TakeSummary:
       type: object
-      required: [take_id, state, started_unix_ms]
+      required: [take_id, state, started_unix_ms, frame_count, singers]
       properties:
         take_id: {type: string}
         state: {$ref: "#/components/schemas/TakeState"}
         started_unix_ms: {type: integer, format: int64}
+        song: {$ref: "#/components/schemas/Song"}
+        frame_count: {type: integer, description: "The duration in frames of 20 ms, once the take is finished."}
+        singers: {type: array, items: {$ref: "#/components/schemas/TakeSinger"}}
+    TakeSinger:
+      type: object
+      required: [member_id, user_id, name]
+      properties:
+        member_id: {type: integer}
+        user_id: {type: string}
+        name: {type: string}
     TakeState:
       type: string
       enum: [recording, saving, finished]

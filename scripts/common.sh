@@ -40,3 +40,23 @@ download_debian_sources() {
   apt-get "${apt_options[@]}" update
   apt-get "${apt_options[@]}" source "$@"
 }
+
+# install_conda_package DIRECTORY SPECIFICATION
+install_conda_package() {
+  [[ ! -e $1/.complete ]] || return 0
+  if ! command -v micromamba >/dev/null; then
+    echo "error: micromamba is not installed; it is needed to install $2 from conda-forge" >&2
+    exit 1
+  fi
+  print_step "Installing $2 in $1"
+  rm -rf "$1"
+  micromamba create --yes --quiet --prefix "$1" --override-channels --channel conda-forge "$2"
+  touch "$1/.complete"
+}
+
+# link_minio DIRECTORY: the tests start this S3 server from beside the programs under test.
+link_minio() {
+  local version=2025.01.20.14.49.07
+  install_conda_package "$cache_root/minio-$version" "minio-server=$version"
+  ln -sf "$cache_root/minio-$version/bin/minio" "$1/minio"
+}

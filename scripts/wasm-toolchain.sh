@@ -17,19 +17,6 @@ library_key=$({
 } | sha256sum | head -c 12)
 wasm_sysroot=$cache_directory/sysroot-$library_key
 
-# install_conda_package DIRECTORY SPECIFICATION
-install_conda_package() {
-  [[ ! -e $1/.complete ]] || return 0
-  if ! command -v micromamba >/dev/null; then
-    echo "error: micromamba is not installed; it is needed to install $2 from conda-forge" >&2
-    exit 1
-  fi
-  print_step "Installing $2 in $1"
-  rm -rf "$1"
-  micromamba create --yes --quiet --prefix "$1" --override-channels --channel conda-forge "$2"
-  touch "$1/.complete"
-}
-
 # build_autoconf_library SOURCE_DIRECTORY MAKE_TARGETS CONFIGURE_OPTION...
 build_autoconf_library() (
   cd "$1"

@@ -221,3 +221,24 @@ groups:
         annotations:
           summary: This store has under 20% of its disk free.
           runbook: docs/runbooks/store-full.md
+
+      # The value is the time until the first store is full.
+      - alert: CuckooArchiveUnavailable
+        expr: >-
+          min(cuckoo_store_free_bytes / clamp_min(rate(cuckoo_store_appended_bytes_total[1h]), 1))
+          and on () (max(cuckoo_archive_unavailable) == 1 or max(cuckoo_archive_failing_takes) > 100)
+        for: 10m
+        labels: { severity: page, promise: "all_saved, admission" }
+        annotations:
+          summary: >-
+            The archive is unusable, so takes stay on the stores. At the last hour's rate, the first
+            is full in {{ $value | humanizeDuration }}.
+          runbook: docs/runbooks/archive.md
+
+      - alert: CuckooArchiveFailsTakes
+        expr: cuckoo_archive_failing_takes > 0
+        for: 25m
+        labels: { severity: ticket, promise: "all_saved" }
+        annotations:
+          summary: This coordinator cannot archive some takes, which stay on the stores.
+          runbook: docs/runbooks/archive.md

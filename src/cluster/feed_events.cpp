@@ -127,6 +127,17 @@ void add_unverified_history_event(uint64_t id, Transaction& transaction) {
   add_batch(fmt::format("{:016x}-history", id), 0, std::move(batch), transaction);
 }
 
+void add_revision_batch(TakeId take_id, uint32_t revision, Revision unique_number,
+                        Transaction& transaction) {
+  pb::EventBatch batch;
+  api::Event& event = *batch.add_events();
+  event.set_type(api::EVENT_TAKE_REVISED);
+  event.set_room_id(take_id.room_id);
+  event.set_take_id(format_take_id(take_id));
+  event.set_revision(revision);
+  add_batch(format_take_id(take_id), unique_number, std::move(batch), transaction);
+}
+
 Future<Status> add_revision_event(KeyValueStore& store, TakeId take_id, uint32_t revision,
                                   Transaction& transaction) {
   const std::string key = get_revision_key(take_id, revision);
@@ -135,13 +146,7 @@ Future<Status> add_revision_event(KeyValueStore& store, TakeId take_id, uint32_t
   transaction.conditions.push_back({key, entry->revision});
   if (entry->revision == 0) co_return Status();
   transaction.deletes.push_back(key);
-  pb::EventBatch batch;
-  api::Event& event = *batch.add_events();
-  event.set_type(api::EVENT_TAKE_REVISED);
-  event.set_room_id(take_id.room_id);
-  event.set_take_id(format_take_id(take_id));
-  event.set_revision(revision);
-  add_batch(format_take_id(take_id), entry->revision, std::move(batch), transaction);
+  add_revision_batch(take_id, revision, entry->revision, transaction);
   co_return Status();
 }
 

@@ -32,6 +32,10 @@ void add_room_deletion_events(Revision stored_revision, const pb::RoomRecord& st
 /// Adds the event `history_unverified`. `id` must be random, because a cursor names it.
 void add_unverified_history_event(uint64_t id, Transaction& transaction);
 
+/// Adds the event `take_revised`. No other event of the take may have had `unique_number`.
+void add_revision_batch(TakeId take_id, uint32_t revision, Revision unique_number,
+                        Transaction& transaction);
+
 /// If the key of the take's `revision` exists, adds its deletion and the event `take_revised`.
 /// `transaction` must outlive the call.
 Future<Status> add_revision_event(KeyValueStore& store, TakeId take_id, uint32_t revision,

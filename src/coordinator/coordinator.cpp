@@ -1,5 +1,6 @@
 #include "coordinator/coordinator.h"
 
+#include "archive/archive.h"
 #include "cluster/commit_relay.h"
 #include "cluster/etcd_attestation.h"
 #include "cluster/keys.h"
@@ -34,7 +35,12 @@ class CoordinatorService final : public Coordinator {
                      CoordinatorOptions options)
       : scheduler_(environment.scheduler),
         directory_(directory),
-        store_(store::create_store_client(environment)),
+        replicas_(store::create_store_client(environment)),
+        archive_(options.archive
+                     ? archive::create_archiving_client(environment, directory, *replicas_,
+                                                        *options.object_store, *options.archive)
+                     : nullptr),
+        store_(archive_ ? archive_.get() : replicas_.get()),
         confirmation_(environment, [this, environment] { return ask_witnesses(environment); }),
         authenticator_(environment.scheduler, options),
         feed_(environment, directory),
@@ -108,6 +114,8 @@ class CoordinatorService final : public Coordinator {
   void collect_metrics(Metrics& metrics) const override {
     api_router_.collect_metrics(metrics);
     download_api_.collect_metrics(metrics);
+    archive::collect_metrics(archive_ ? archive_->get_archive_status() : archive::ArchiveStatus(),
+                             metrics);
     const auto unreachable_count = std::ranges::count_if(
         monitor_.get_mixers(), [](const auto& entry) { return !entry.second->load; });
     metrics.push_back({"cuckoo_coordinator_indexer", "1 if this coordinator keeps the room index",
@@ -154,7 +162,9 @@ class CoordinatorService final : public Coordinator {
   Scheduler& scheduler_;
   RequestLimiter limiter_{scheduler_, kMaxRequestsPerLoopIteration};
   cluster::NodeDirectory& directory_;
-  std::unique_ptr<store::StoreClient> store_;
+  std::unique_ptr<store::StoreClient> replicas_;
+  std::unique_ptr<archive::ArchivingClient> archive_;
+  store::StoreClient* store_;
   cluster::EtcdConfirmation confirmation_;
   Authenticator authenticator_;
   EventFeed feed_;

@@ -2,6 +2,7 @@
 
 #include <memory>
 
+#include "archive/archive_options.h"
 #include "base/http/http.h"
 #include "base/metrics.h"
 #include "cluster/node_directory.h"
@@ -34,6 +35,8 @@ struct CoordinatorOptions {
   Duration max_overrun = 1h;
   /// Null if the cluster has none. Must outlive the coordinator.
   objects::ObjectStore* object_store = nullptr;
+  /// If set, finished takes go to `object_store`.
+  std::optional<archive::ArchiveOptions> archive;
 };
 
 /// Serves the HTTP API and recovers rooms that lost all their mixers. It keeps only caches, so any

@@ -49,7 +49,7 @@ class ObjectStore {
   /// Fails with kConflict if the bucket keeps deleted objects, or deletes objects by itself.
   Future<Status> check_settings();
 
-  /// One validated call, for back ends.
+  /// One validated call, for back ends and decorators.
   struct Request {
     enum class Kind { kPut, kPutIfAbsent, kGet, kList, kDelete, kCheckSettings };
     Kind kind = Kind::kGet;
@@ -64,8 +64,6 @@ class ObjectStore {
     std::string content;
     ObjectPage page;
   };
-
- protected:
   virtual Future<Result<Response>> send_request(Request request) = 0;
 
  private:

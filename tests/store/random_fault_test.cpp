@@ -281,19 +281,6 @@ class RandomFaultRun {
   size_t readable_frame_count_ = 0;
 };
 
-void run_seeds(const char* default_range, const std::function<void(uint64_t)>& run_seed) {
-  const char* seed_range = std::getenv("CUCKOO_STORE_SEEDS");
-  uint64_t seed = 0;
-  uint64_t last_seed = 0;
-  char separator = 0;
-  ASSERT_TRUE(std::istringstream(seed_range != nullptr ? seed_range : default_range) >> seed >>
-              separator >> last_seed);
-  for (; seed <= last_seed && !testing::Test::HasFailure(); ++seed) {
-    SCOPED_TRACE(fmt::format("seed {}", seed));
-    run_seed(seed);
-  }
-}
-
 Duration get_absent_timeout(uint64_t seed) { return seed % 2 == 0 ? 15s : 5s; }
 
 TEST(SlowRandomFaults, LoseNoSavedFrame) {

@@ -29,6 +29,19 @@ pb::TakeDescription make_description(TakeId take_id, uint32_t frame_count) {
   return description;
 }
 
+void run_seeds(const char* default_range, const std::function<void(uint64_t)>& run_seed) {
+  const char* seed_range = std::getenv("CUCKOO_STORE_SEEDS");
+  uint64_t seed = 0;
+  uint64_t last_seed = 0;
+  char separator = 0;
+  ASSERT_TRUE(std::istringstream(seed_range != nullptr ? seed_range : default_range) >> seed >>
+              separator >> last_seed);
+  for (; seed <= last_seed && !testing::Test::HasFailure(); ++seed) {
+    SCOPED_TRACE(fmt::format("seed {}", seed));
+    run_seed(seed);
+  }
+}
+
 StoreCluster::StoreCluster(size_t store_count, uint64_t seed, StoreOptions options,
                            size_t stores_per_rack, uint64_t cluster_id)
     : simulation(seed, 3, cluster_id), options(options) {

@@ -30,6 +30,9 @@ std::string make_payload(const FrameId& frame);
 /// A take of one segment, numbered like the take, sung by members 1 ("user-1") and 2 ("user-2").
 pb::TakeDescription make_description(TakeId take_id, uint32_t frame_count);
 
+/// Runs the seeds FIRST-LAST of $CUCKOO_STORE_SEEDS, or else of `default_range`, until one fails.
+void run_seeds(const char* default_range, const std::function<void(uint64_t)>& run_seed);
+
 /// Stores on simulated disks, with etcd, two writers and a client, in virtual time.
 class StoreCluster {
  public:
@@ -59,6 +62,10 @@ class StoreCluster {
 
   TakeWriter& get_writer(size_t index = 0) { return *writers_.at(index); }
   StoreClient& get_client() { return *client_; }
+  /// Returns the previous client.
+  std::unique_ptr<StoreClient> exchange_client(std::unique_ptr<StoreClient> client) {
+    return std::exchange(client_, std::move(client));
+  }
   Random& get_random() { return simulation.world.get_random(); }
   void run_for(Duration duration) { simulation.world.run_for(duration); }
   template <typename T>

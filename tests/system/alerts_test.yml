@@ -45,6 +45,9 @@ tests:
       - { series: 'cuckoo_store_quarantined', values: 1x60 0x119 1x180 }
       - { series: 'cuckoo_store_capacity_bytes', values: 1000x361 }
       - { series: 'cuckoo_store_free_bytes', values: 210x180 190x180 }
+      - { series: 'cuckoo_store_appended_bytes_total', values: 0x361 }
+      - { series: 'cuckoo_archive_unavailable', values: 0x150 1x210 }
+      - { series: 'cuckoo_archive_failing_takes', values: 0x60 1x300 }
     promql_expr_test:
       - expr: ALERTS{alertstate="firing"}
         eval_time: 30m
@@ -81,4 +84,6 @@ tests:
           - { labels: '{alertname="CuckooStoreNotCaughtUp"}', value: 1 }
           - { labels: '{alertname="CuckooStoreCorrupt"}', value: 1 }
           - { labels: '{alertname="CuckooStoreDiskLow"}', value: 1 }
+          - { labels: '{alertname="CuckooArchiveUnavailable"}', value: 1 }
+          - { labels: '{alertname="CuckooArchiveFailsTakes"}', value: 1 }
           - { labels: '{alertname="CuckooStoreKeepsDamagedFiles"}', value: 1 }

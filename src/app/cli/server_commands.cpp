@@ -2,6 +2,7 @@
 
 #include <CLI/CLI.hpp>
 
+#include "app/cli/archive_command.h"
 #include "app/cli/commands.h"
 #include "app/local_cluster/cluster_administration.h"
 #include "app/local_cluster/credentials.h"
@@ -186,6 +187,32 @@ void register_cluster_commands(CLI::App& app, Context& context) {
                  "Also if two replicas of a placement group are gone. That group waits for them"}});
 }
 
+void register_archive_command(CLI::App& app, Context& context) {
+  struct Arguments {
+    std::string file;
+    NodeConfig flag_values{config::Role::kCoordinator};
+    bool purges = false;
+  };
+  const auto arguments = std::make_shared<Arguments>();
+  CLI::App& group = *app.add_subcommand("archive", "Check the archive of takes");
+  CLI::App& command = *group.require_subcommand(1)->add_subcommand(
+      "verify", "Read every archived take and check its hashes. Needs no cluster");
+  command.add_option("--config", arguments->file, "A coordinator's TOML file")->type_name("FILE");
+  add_setting_flags(command, config::bind_object_store_settings(arguments->flag_values));
+  add_setting_flags(command, {{"purge", &arguments->purges,
+                               "Delete the files that remain of deleted takes and erased users"}});
+  context.set_action(command, [=, &command, &context]() -> Status {
+    NodeConfig config(config::Role::kCoordinator);
+    if (!arguments->file.empty()) {
+      Status status = config::load_settings(arguments->file, config::bind_node_settings(config));
+      if (!status) return status;
+    }
+    apply_given_flags(command, config::bind_object_store_settings(arguments->flag_values),
+                      config::bind_object_store_settings(config));
+    return run_archive_verification(config, arguments->purges, context.is_json());
+  });
+}
+
 }  // namespace
 
 void register_server_commands(CLI::App& app, Context& context) {
@@ -197,6 +224,7 @@ void register_server_commands(CLI::App& app, Context& context) {
   register_secrets_command(app, context);
   register_cluster_commands(app, context);
   register_etcd_command(app, context);
+  register_archive_command(app, context);
 }
 
 }  // namespace cuckoo::cli

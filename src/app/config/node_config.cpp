@@ -75,7 +75,7 @@ std::vector<Setting> bind_role_settings(NodeConfig& config) {
         {"scrub_interval_s", &config.scrub_interval_s, "Time between passes that verify checksums"},
     };
   }
-  return {
+  std::vector<Setting> settings{
       {"api_listen", &config.api_listen, "IP:PORT of the HTTP API"},
       {"api_key_file", &config.api_key_file, "Required. API keys, one per line"},
       {"tls_cert_file", &config.tls_cert_file, "PEM certificate chain. Required off loopback"},
@@ -87,9 +87,15 @@ std::vector<Setting> bind_role_settings(NodeConfig& config) {
        "900"},
       {"allowed_origins", &config.allowed_origins,
        "Origins whose pages may call the API, such as https://app.example.com, or *"},
-      {"objects_dir", &config.objects_dir,
-       "Directory that all coordinators share as their object store"},
+      {"archive", &config.archive,
+       "Copy finished takes to the object store, and move them there if it is durable"},
+      {"archive_keep_s", &config.archive_keep_s,
+       "How long a complete take stays on the stores before it moves"},
+      {"objects_dir_is_durable", &config.objects_dir_is_durable,
+       "objects_dir is replicated, and may hold the only copy of a take"},
   };
+  std::ranges::move(bind_object_store_settings(config), std::back_inserter(settings));
+  return settings;
 }
 
 }  // namespace
@@ -107,6 +113,18 @@ std::vector<Setting> bind_etcd_settings(NodeConfig& config) {
       {"etcd_ca_file", &config.etcd_ca_file, "PEM authority that signed etcd's certificates"},
       {"etcd_cert_file", &config.etcd_cert_file, "PEM client certificate. Required off loopback"},
       {"etcd_key_file", &config.etcd_key_file, "PEM private key of etcd_cert_file"},
+  };
+}
+
+std::vector<Setting> bind_object_store_settings(NodeConfig& config) {
+  return {
+      {"objects_dir", &config.objects_dir,
+       "Directory that all coordinators share as their object store"},
+      {"s3_url", &config.s3_url, "https://HOST[:PORT]/BUCKET[/PREFIX] of an S3 object store"},
+      {"s3_region", &config.s3_region, "The bucket's region"},
+      {"s3_credentials_file", &config.s3_credentials_file,
+       "One line: ACCESS_KEY_ID:SECRET_ACCESS_KEY. Required with s3_url"},
+      {"s3_ca_file", &config.s3_ca_file, "PEM authorities for s3_url. Default: the system's"},
   };
 }
 

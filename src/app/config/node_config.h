@@ -59,6 +59,13 @@ struct NodeConfig {
   uint32_t max_overrun_s = 3600;
   std::vector<std::string> allowed_origins;
   std::filesystem::path objects_dir;
+  bool objects_dir_is_durable = false;
+  std::string s3_url;
+  std::string s3_region = "us-east-1";
+  std::filesystem::path s3_credentials_file;
+  std::filesystem::path s3_ca_file;
+  bool archive = false;
+  uint32_t archive_keep_s = 86400;
 };
 
 /// Returns the settings that config.role has. Each is both a TOML key and a flag.
@@ -68,6 +75,8 @@ std::vector<Setting> bind_all_settings(NodeConfig& config);
 
 /// Returns the subset that says how to reach etcd.
 std::vector<Setting> bind_etcd_settings(NodeConfig& config);
+/// Returns the subset of a coordinator's that says how to reach the object store.
+std::vector<Setting> bind_object_store_settings(NodeConfig& config);
 
 /// Returns a kInvalidArgument error that names the setting `key` and its flag.
 Error make_setting_error(std::string_view key, std::string_view message);

@@ -17,6 +17,7 @@ struct ClusterOptions {
   /// The first coordinator's API port; the other ports follow it. 0: any free ports.
   uint16_t base_port = 0;
   bool uses_ipv6 = false;
+  bool archives_takes = false;
 };
 
 /// A cluster of child processes on loopback, with all its files in one directory. The destructor

@@ -55,6 +55,13 @@ class CoordinatorService final : public Service {
     if (!object_store) return object_store.error();
     object_store_ = std::move(*object_store);
     options.object_store = object_store_.get();
+    if (context.config.archive) {
+      if (!object_store_)
+        return config::make_setting_error("archive", "needs s3_url or objects_dir");
+      options.archive = {
+          .is_durable = !context.config.s3_url.empty() || context.config.objects_dir_is_durable,
+          .keep_duration = context.config.archive_keep_s * 1s};
+    }
     const size_t worker_count = std::clamp<size_t>(platform::get_allowed_cores().size(), 2, 8);
     options.render_workers = render_threads_.emplace(loop, worker_count).get_workers();
     coordinator_ =

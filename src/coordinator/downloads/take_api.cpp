@@ -50,7 +50,9 @@ void TakeApi::add_routes(ApiRouter& router) {
   const auto bind = [this](auto method) { return std::bind_front(method, this); };
   const std::vector<std::string> paging = {"limit", "page_token"};
   router.add_route({"GET", "/v1/rooms/{room_id}/takes", bind(&TakeApi::list_room_takes), paging});
-  router.add_route({"GET", "/v1/users/{user_id}/takes", bind(&TakeApi::list_user_takes), paging});
+  router.add_route(
+      {"GET", "/v1/users/{user_id}/takes", bind(&TakeApi::list_finished_takes), paging});
+  router.add_route({"GET", "/v1/takes", bind(&TakeApi::list_finished_takes), paging});
   router.add_route({.method = "DELETE",
                     .path = "/v1/users/{user_id}",
                     .handler = bind(&TakeApi::erase_user),
@@ -87,17 +89,19 @@ ApiReply TakeApi::list_room_takes(ApiRequest request) {
   co_return api::make_json_response(*page);
 }
 
-ApiReply TakeApi::list_user_takes(ApiRequest request) {
+ApiReply TakeApi::list_finished_takes(ApiRequest request) {
   const Result<int64_t> limit = request.get_page_limit();
   if (!limit) co_return limit.error();
-  const auto takes =
-      co_await store_.list_user_takes(request.user_id, request.get_text("page_token"),
-                                      std::min<size_t>(*limit, store::kMaxTakesPerPage));
+  const std::string page_token = request.get_text("page_token");
+  const size_t take_count = std::min<size_t>(*limit, store::kMaxTakesPerPage);
+  auto listing = request.user_id.empty()
+                     ? store_.list_all_takes(page_token, take_count)
+                     : store_.list_user_takes(request.user_id, page_token, take_count);
+  const Result<store::TakePage> takes = co_await listing;
   if (!takes) co_return takes.error();
   api::TakePage page;
-  for (const pb::Manifest& manifest : takes->manifests) {
-    *page.add_takes() = make_take_summary(manifest.description(), api::TAKE_STATE_FINISHED);
-  }
+  for (const pb::Manifest& manifest : takes->manifests)
+    *page.add_takes() = make_take_summary(manifest);
   if (!takes->next_page_token.empty()) page.set_next_page_token(takes->next_page_token);
   co_return api::make_json_response(page);
 }

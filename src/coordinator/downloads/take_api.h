@@ -18,7 +18,8 @@ class TakeApi {
 
  private:
   ApiReply list_room_takes(ApiRequest request);
-  ApiReply list_user_takes(ApiRequest request);
+  /// Of one user, or of all if the path names none.
+  ApiReply list_finished_takes(ApiRequest request);
   ApiReply get_take(ApiRequest request);
   ApiReply delete_take(ApiRequest request);
   ApiReply list_frames(ApiRequest request);

@@ -219,8 +219,7 @@ Future<Result<api::TakePage>> TakeReader::list_room_takes(RoomId room_id, std::s
   const uint32_t after_number = position->numbers[0];
   std::map<uint32_t, api::TakeSummary> summaries;
   for (const pb::Manifest& manifest : finished->manifests) {
-    summaries[manifest.description().number()] =
-        make_take_summary(manifest.description(), api::TAKE_STATE_FINISHED);
+    summaries[manifest.description().number()] = make_take_summary(manifest);
   }
   api::TakePage page;
   uint32_t last_number = std::numeric_limits<uint32_t>::max();
@@ -231,7 +230,7 @@ Future<Result<api::TakePage>> TakeReader::list_room_takes(RoomId room_id, std::s
   if (room) {
     for (const pb::TakeDescription& take : room->record.open_takes()) {
       if (take.number() <= after_number || take.number() > last_number) continue;
-      api::TakeState state = get_open_take_state(take);
+      api::TakeSummary summary = make_take_summary(take, get_open_take_state(take));
       // Unlike a listing, get_take() copies a seal that only one replica has, so it cannot go back.
       if (take.is_sealing()) {
         const TakeId take_id{room_id, take.number()};
@@ -241,9 +240,10 @@ Future<Result<api::TakePage>> TakeReader::list_room_takes(RoomId room_id, std::s
           continue;
         }
         if (!view) co_return view.error();
-        state = view->state();
+        summary = make_take_summary(view->description(), view->state());
+        summary.set_frame_count(view->frame_count());
       }
-      summaries.insert_or_assign(take.number(), make_take_summary(take, state));
+      summaries.insert_or_assign(take.number(), std::move(summary));
     }
   }
   for (const TakeId take_id : *orphaned_ids) {

@@ -10,7 +10,8 @@
 
 namespace cuckoo::exporting {
 
-OggOpusStream::OggOpusStream(int pre_skip_samples, uint64_t sample_count)
+OggOpusStream::OggOpusStream(int pre_skip_samples, uint64_t sample_count,
+                             const std::string& comment)
     : final_granule_position_(pre_skip_samples + sample_count) {
   constexpr int kSerialNumber = 0x4355434B;  // Constant, so that every rendering is identical.
   CUCKOO_CHECK(ogg_stream_init(&state_, kSerialNumber) == 0);
@@ -22,8 +23,9 @@ OggOpusStream::OggOpusStream(int pre_skip_samples, uint64_t sample_count)
                            encode_integer<uint8_t>(0);   // Channel mapping family
   submit_packet(head, true);
   const std::string vendor = "Cuckoo Stage";
-  const std::string tags = "OpusTags" + encode_integer<uint32_t>(vendor.size()) + vendor +
-                           encode_integer<uint32_t>(0);  // Comment count
+  std::string tags = "OpusTags" + encode_integer<uint32_t>(vendor.size()) + vendor +
+                     encode_integer<uint32_t>(comment.empty() ? 0 : 1);  // Comment count
+  if (!comment.empty()) tags += encode_integer<uint32_t>(comment.size()) + comment;
   submit_packet(tags, true);
 }
 

@@ -11,9 +11,9 @@ namespace cuckoo::exporting {
 /// Wraps 20 ms mono Opus packets in Ogg pages (RFC 7845).
 class OggOpusStream {
  public:
-  /// Players drop the first `pre_skip_samples` (1 to 960) and then play `sample_count` samples, a
-  /// whole number of frames. The stream ends with the packet that completes them.
-  OggOpusStream(int pre_skip_samples, uint64_t sample_count);
+  /// Players drop the first `pre_skip_samples` (1 to 960) and then play `sample_count` samples.
+  /// The stream ends with the packet that completes them. A `comment` is NAME=VALUE.
+  OggOpusStream(int pre_skip_samples, uint64_t sample_count, const std::string& comment = "");
   OggOpusStream(const OggOpusStream&) = delete;
   OggOpusStream& operator=(const OggOpusStream&) = delete;
   ~OggOpusStream();

@@ -98,6 +98,19 @@ api::TakeSummary make_take_summary(const pb::TakeDescription& description, api::
   summary.set_take_id(format_take_id({description.room_id(), description.number()}));
   summary.set_state(state);
   summary.set_started_unix_ms(description.started_unix_ms());
+  *summary.mutable_song() = description.song();
+  for (const pb::Participant& participant : description.participants()) {
+    api::TakeSinger& singer = *summary.add_singers();
+    singer.set_member_id(participant.member_id());
+    singer.set_user_id(participant.user_id());
+    singer.set_name(participant.name());
+  }
+  return summary;
+}
+
+api::TakeSummary make_take_summary(const pb::Manifest& manifest) {
+  api::TakeSummary summary = make_take_summary(manifest.description(), api::TAKE_STATE_FINISHED);
+  summary.set_frame_count(make_finished_take_view(manifest).frame_count());
   return summary;
 }
 

@@ -12,6 +12,7 @@ api::Room make_room_view(const pb::RoomStatus& status);
 
 api::TakeState get_open_take_state(const pb::TakeDescription& description);
 api::TakeSummary make_take_summary(const pb::TakeDescription& description, api::TakeState state);
+api::TakeSummary make_take_summary(const pb::Manifest& manifest);
 api::Take make_open_take_view(const pb::TakeDescription& description);
 api::Take make_finished_take_view(const pb::Manifest& manifest);
 

@@ -151,6 +151,7 @@ Result<UploadPlan> plan_upload(const api::Take& take, const pb::UploadClaims& cl
       limits_overrun ? stop_tick + max_overrun / kFrameDuration : INT64_MAX;
 
   UploadPlan plan{.addition = {.take_id = {description.room_id(), description.number()}}};
+  plan.addition.is_take_finished = take.state() == api::TAKE_STATE_FINISHED;
   plan.addition.participant.set_member_id(participant->member_id());
   plan.addition.participant.set_user_id(participant->user_id());
   const protocol::CapturePermit permit(description, *participant, claims.instance_id());

@@ -1,8 +1,13 @@
 #include <gmock/gmock.h>
 
+#include <csignal>
+
 #include "harness/simulator/bucket.h"
 #include "objects/backends/directory_store.h"
+#include "objects/backends/s3_store.h"
 #include "platform/files.h"
+#include "platform/server/child_process.h"
+#include "platform/test_port_reservation.h"
 
 namespace cuckoo::objects {
 namespace {
@@ -31,6 +36,36 @@ struct DirectoryBackend {
   platform::TemporaryDirectory parent = *platform::create_temporary_directory();
   std::filesystem::path directory = *parent / "objects";
   std::unique_ptr<ObjectStore> store = std::move(*open_directory_store(loop, directory));
+};
+
+/// scripts/run-process-tests installs the server.
+struct S3Backend : DirectoryBackend {
+  S3Backend() {
+    create_directories(*parent / "minio/bucket");
+    server = std::move(*platform::ChildProcess::start(
+        {.command = {platform::get_program_path().parent_path() / "minio", "server", "--quiet",
+                     "--certs-dir", *parent / "certs", "--address", format_socket_address(address),
+                     *parent / "minio"},
+         .default_environment = {"MINIO_ROOT_USER=user", "MINIO_ROOT_PASSWORD=password",
+                                 "MINIO_BROWSER=off", "MINIO_UPDATE=off"}}));
+    store = open_store("bucket/some/prefix");
+    const Time deadline = loop.now() + 2min;
+    while (!wait_for(store->put_object("ready", "")) && loop.now() < deadline)
+      wait_for(loop.sleep_for(100ms));
+  }
+
+  std::unique_ptr<ObjectStore> open_store(const std::string& path,
+                                          const std::string& credentials = "user:password",
+                                          Duration timeout = 2min) {
+    return std::move(
+        *open_s3_store(loop, {.url = "http://" + format_socket_address(address) + "/" + path,
+                              .credentials = credentials,
+                              .timeout = timeout}));
+  }
+
+  SocketAddress address = *parse_socket_address("127.0.0.1:0");
+  platform::FileDescriptor port_reservation = platform::reserve_tcp_port(address);
+  std::unique_ptr<platform::ChildProcess> server;
 };
 
 template <typename Backend>
@@ -111,6 +146,40 @@ TEST(SimulatedBucket, AppliesADelayedWriteAfterItsTimeout) {
   EXPECT_THAT(backend.bucket.objects, IsEmpty());
   backend.world.run_for(1h);
   EXPECT_EQ(backend.bucket.objects.size(), 1);
+}
+
+TEST(RealProcessS3Store, ObeysTheContract) { check_contract(S3Backend()); }
+
+TEST(RealProcessS3Store, FailuresAreNotAbsence) {
+  S3Backend backend;
+  const auto wrong_secret = backend.open_store("bucket", "user:wrong");
+  const auto wrong_bucket = backend.open_store("missing");
+  const auto with_timeout = backend.open_store("bucket", "user:password", 100ms);
+  for (ObjectStore* store : {wrong_secret.get(), wrong_bucket.get()}) {
+    EXPECT_TRUE(backend.wait_for(store->get_object("a")).has_error(ErrorCode::kUnavailable));
+    EXPECT_TRUE(backend.wait_for(store->list_objects("")).has_error(ErrorCode::kUnavailable));
+    EXPECT_TRUE(backend.wait_for(store->delete_object("a")).has_error(ErrorCode::kUnavailable));
+    EXPECT_TRUE(backend.wait_for(store->check_settings()).has_error(ErrorCode::kUnavailable));
+  }
+
+  // The upload stops midway, once the socket's buffers are full.
+  backend.server->pause();
+  EXPECT_FALSE(
+      backend.wait_for(with_timeout->put_object("some/prefix/a", std::string(64 << 20, 'x'))));
+  backend.wait_for(backend.loop.sleep_for(100ms));
+  backend.server->send_signal(SIGCONT);
+  const Result<std::string> content = backend.wait_for(backend.store->get_object("a"));
+  EXPECT_TRUE(content ? content->size() == 64 << 20 : content.has_error(ErrorCode::kNotFound));
+}
+
+TEST(S3Options, NeedABucketAndTlsOffLoopback) {
+  platform::EventLoop loop;
+  for (const char* url : {"https://s3.example.com/takes", "http://[::1]:9/takes/a/b/"})
+    EXPECT_TRUE(open_s3_store(loop, {url})) << url;
+  for (const char* url : {"", "https://s3.example.com/", "http://s3.example.com/takes",
+                          "http://127.0.0.1.example.com/takes", "https://user@s3.example.com/takes",
+                          "https://s3.example.com/takes/../a", "https://s3.example.com/takes?a"})
+    EXPECT_FALSE(open_s3_store(loop, {url})) << url;
 }
 
 TEST(ThreadedDirectoryStore, ObeysTheContract) { check_contract(DirectoryBackend()); }

@@ -15,6 +15,7 @@ class ThreadedStore final : public ObjectStore {
   ThreadedStore(platform::EventLoop& loop, size_t thread_count, Duration timeout,
                 BlockingHandler handler)
       : loop_(loop), timeout_(timeout), handler_(std::move(handler)), threads_(thread_count) {}
+  ~ThreadedStore() override { stop_source_.request_stop(); }
 
  private:
   struct Call {
@@ -30,10 +31,11 @@ class ThreadedStore final : public ObjectStore {
     boost::asio::post(
         threads_, [this, call_id, is_claimed = call.is_claimed, request = std::move(request)] {
           if (is_claimed->test_and_set()) return;
-          loop_.post_callback([this, call_id, response = handler_(request)]() mutable {
-            if (const auto entry = calls_.extract(call_id))
-              entry.mapped().promise.resolve(std::move(response));
-          });
+          loop_.post_callback(
+              [this, call_id, response = handler_(request, stop_source_.get_token())]() mutable {
+                if (const auto entry = calls_.extract(call_id))
+                  entry.mapped().promise.resolve(std::move(response));
+              });
         });
     loop_.schedule_after(timeout_, [this, call_id] {
       const auto entry = calls_.extract(call_id);
@@ -51,6 +53,7 @@ class ThreadedStore final : public ObjectStore {
   const BlockingHandler handler_;
   uint64_t last_call_id_ = 0;
   std::map<uint64_t, Call> calls_;
+  std::stop_source stop_source_;
   /// Last, so that it is joined first.
   boost::asio::thread_pool threads_;
 };

@@ -239,6 +239,7 @@ std::string encode_manifest_blob(const SealedTake& sealed, TakeId take_id, uint6
   if (sealed.manifest.revision() < kMinRevisionFloor) message.clear_revisions();
   message.set_revision_floor(sealed.revision_floor);
   message.set_is_loss_proven(sealed.is_loss_proven);
+  message.set_is_final(sealed.is_final);
   *message.mutable_lost_chunks() = encode_blob_runs(sealed.lost_keys);
   message.mutable_confirmed_member_ids()->Assign(sealed.confirmed_member_ids.begin(),
                                                  sealed.confirmed_member_ids.end());
@@ -261,7 +262,8 @@ std::optional<SealedTake> parse_manifest_blob(std::string_view blob, TakeId take
   SealedTake sealed{.manifest = std::move(*message.mutable_manifest()),
                     .lost_keys = std::move(*lost_keys),
                     .revision_floor = message.revision_floor(),
-                    .is_loss_proven = message.is_loss_proven()};
+                    .is_loss_proven = message.is_loss_proven(),
+                    .is_final = message.is_final()};
   for (const pb::SealedTake::BlobList& list : message.later_chunks()) {
     const Result<BlobKeys> keys =
         decode_blob_runs(list.blobs(), kMaxBlobsPerTake - sealed.late_chunks.size());

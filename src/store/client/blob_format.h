@@ -153,6 +153,7 @@ struct SealedTake {
   std::vector<MemberId> confirmed_member_ids;
   uint32_t revision_floor = 0;
   bool is_loss_proven = false;
+  bool is_final = false;
 
   /// Every blob that the manifest refers to.
   [[nodiscard]] BlobKeys list_referenced_keys() const;

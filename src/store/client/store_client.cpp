@@ -1,14 +1,10 @@
 #include "store/client/store_client.h"
 
-#include <fmt/core.h>
-#include <google/protobuf/stubs/strutil.h>
-
 #include "store/client/blob_format.h"
-#include "store/client/concurrency.h"
 #include "store/client/etcd_confirmation.h"
 #include "store/client/store_administration.h"
 #include "store/client/take_addition.h"
-#include "store/client/take_state.h"
+#include "store/client/take_reads.h"
 #include "store/client/user_erasure.h"
 
 namespace cuckoo::store {
@@ -32,6 +28,7 @@ class QuorumStoreClient final : public StoreClient {
     const Result<QuorumState> current = co_await catalog_.read_state(take_id);
     if (!current) co_return current.error();
     if (!current->state.is_deleted()) co_return false;
+    if (is_moved(current->state)) co_return make_unreadable_take_error(current->state);
     const Status status = co_await catalog_.confirm_state(*current);
     if (!status) co_return status.error();
     co_return true;
@@ -51,13 +48,8 @@ class QuorumStoreClient final : public StoreClient {
 
   Future<Result<pb::StemPage>> read_stem(TakeId take_id, MemberId member_id, Stamp first_stamp,
                                          uint32_t max_frame_count, uint32_t revision) override {
-    pb::ReadStemRequest request;
-    request.set_revision(revision);
-    request.set_member_id(member_id);
-    request.set_max_frame_count(max_frame_count);
-    request.set_first_segment(first_stamp.segment);
-    request.set_first_frame_index(first_stamp.frame_index);
-    return read_from_replica<pb::StemPage>(take_id, std::move(request));
+    return read_from_replica<pb::StemPage>(
+        take_id, make_stem_request(member_id, first_stamp, max_frame_count, revision));
   }
 
   Future<Result<TakePage>> list_room_takes(RoomId room_id, std::string page_token,
@@ -113,10 +105,17 @@ class QuorumStoreClient final : public StoreClient {
     return list_manifests(std::move(request), std::move(page_token), limit);
   }
 
+  Future<Result<TakePage>> list_all_takes(std::string page_token, size_t limit) override {
+    pb::ListTakesRequest request;
+    request.set_user_hash(kAllUsersHash);
+    return list_manifests(std::move(request), std::move(page_token), limit);
+  }
+
   Future<Status> delete_take(TakeId take_id) override {
     Result<QuorumState> current = co_await catalog_.read_state(take_id);
     if (!current) co_return current.error();
-    if (is_open(current->state)) co_return make_no_take_error(take_id);
+    if (is_open(current->state) || is_moved(current->state))
+      co_return make_unreadable_take_error(current->state);
     current->state.set_is_deleted(true);
     const Status status = co_await catalog_.write_state(current->state);
     co_return status ? status : to_unknown_outcome(status.error());
@@ -134,59 +133,31 @@ class QuorumStoreClient final : public StoreClient {
     return store::get_store_statuses(catalog_.get_environment());
   }
 
+  TakeCatalog& get_catalog() override { return catalog_; }
+
  private:
   /// With a `user_hash`, also fails with kNotFound unless the take has that user.
   template <typename Response, typename Request>
   Future<Result<Response>> read_from_replica(TakeId take_id, Request request,
                                              std::string user_hash = "") {
-    const Result<QuorumState> current = co_await catalog_.read_state(take_id);
+    const Result<QuorumState> current = co_await catalog_.read_confirmed_state(take_id);
     if (!current) co_return current.error();
-    const Status status = co_await catalog_.confirm_state(*current);
-    if (!status) co_return status.error();
-    const bool lacks_user =
-        !user_hash.empty() &&
-        std::ranges::count(current->state.users(), user_hash, &pb::TakeState::User::user_hash) == 0;
-    if (!is_readable(current->state) || lacks_user) co_return make_no_take_error(take_id);
-    *request.mutable_state() = current->state;
-    Error error;
-    for (const std::string& address : current->addresses) {
-      Result<Response> response = co_await catalog_.get_environment().transport.call<Response>(
-          address, request, kStoreCallTimeout);
-      if (response || response.has_error(ErrorCode::kNotFound)) co_return response;
-      if (error.code != ErrorCode::kDataLoss) error = response.error();
-    }
-    if (error.code != ErrorCode::kDataLoss) error.code = ErrorCode::kUnavailable;
-    co_return error;
+    if (is_readable(current->state) && !is_listed_for(current->state, user_hash))
+      co_return make_no_take_error(take_id);
+    co_return co_await catalog_.read_from_replica<Response>(*current, request);
   }
 
   Future<Result<TakePage>> list_manifests(pb::ListTakesRequest request, std::string page_token,
                                           size_t limit) {
-    if (limit == 0 || limit > kMaxTakesPerPage) {
-      co_return Error{ErrorCode::kInvalidArgument,
-                      fmt::format("limit is {}, expected 1 to {}", limit, kMaxTakesPerPage)};
-    }
-    if (!google::protobuf::WebSafeBase64Unescape(page_token, request.mutable_start_after())) {
-      co_return Error{ErrorCode::kInvalidArgument, "page_token is malformed"};
-    }
-    request.set_limit(limit);
+    if (const Status status = set_page(request, page_token, limit); !status)
+      co_return status.error();
     const Result<TakeIdPage> ids = co_await catalog_.list_take_ids(request);
     if (!ids) co_return ids.error();
-    TakePage page;
-    page.manifests.resize(ids->take_ids.size());
-    const auto load_manifest = [&](size_t index) -> Future<Status> {
-      auto read = read_from_replica<pb::Manifest>(ids->take_ids[index], pb::ReadManifestRequest(),
-                                                  request.user_hash());
-      Result<pb::Manifest> manifest = co_await read;
-      if (manifest) page.manifests[index] = std::move(*manifest);
-      co_return manifest || manifest.has_error(ErrorCode::kNotFound) ? Status() : manifest.error();
+    const ManifestLoader load_manifest = [&](size_t index) {
+      return read_from_replica<pb::Manifest>(ids->take_ids[index], pb::ReadManifestRequest(),
+                                             request.user_hash());
     };
-    const Status status =
-        co_await run_concurrently(ids->take_ids.size(), kTakeConcurrency, load_manifest);
-    if (!status) co_return status.error();
-    // A replica that is behind still lists deleted takes and erased users.
-    std::erase_if(page.manifests, std::not_fn(&pb::Manifest::has_description));
-    google::protobuf::WebSafeBase64Escape(ids->last_sort_key, &page.next_page_token);
-    co_return page;
+    co_return co_await load_take_page(*ids, load_manifest);
   }
 
   TakeCatalog catalog_;

@@ -11,6 +11,8 @@
 
 namespace cuckoo::store {
 
+class TakeCatalog;
+
 inline constexpr size_t kMaxTakesPerPage = 100;
 inline constexpr uint32_t kMaxFramesPerPage = 2048;
 inline constexpr uint32_t kNewestRevision = 0;
@@ -37,6 +39,8 @@ struct TakeAddition {
   pb::Participant participant;
   /// In any order, and take_number is ignored. A position that a revision has keeps its frame.
   std::vector<StemFrame> frames;
+  /// The caller has read a revision of the take. If the stores lack it, the archive has it.
+  bool is_take_finished = false;
 };
 
 /// Reads, extends and administers finished takes. Open takes are listed in their room's record.
@@ -82,6 +86,8 @@ class StoreClient {
   /// Newest first.
   virtual Future<Result<TakePage>> list_user_takes(std::string user_id, std::string page_token,
                                                    size_t limit) = 0;
+  /// Newest first.
+  virtual Future<Result<TakePage>> list_all_takes(std::string page_token, size_t limit) = 0;
 
   /// Returns up to `max_frame_count` of the member's frames from `first_stamp` on, whose
   /// take_number is ignored. Fails with kDataLoss if no reachable replica has an intact copy of one
@@ -104,6 +110,9 @@ class StoreClient {
 
   /// Empty until three stores have started and the placement map exists.
   virtual Future<Result<std::vector<pb::StoreStatus>>> get_store_statuses() = 0;
+
+  /// The stores' take states, for the archive.
+  virtual TakeCatalog& get_catalog() = 0;
 };
 
 std::unique_ptr<StoreClient> create_store_client(Environment environment);

@@ -13,23 +13,6 @@ namespace {
 
 constexpr size_t kMaxAdditionRequestBytes = 1 << 20;
 
-Status validate_addition(const TakeAddition& addition) {
-  if (addition.participant.user_id().empty()) {
-    return Error{ErrorCode::kInvalidArgument, "participant.user_id is empty"};
-  }
-  for (const StemFrame& frame : addition.frames) {
-    if (frame.payload.size() > kMaxPayloadBytes ||
-        frame.stamp.frame_index >= protocol::kMaxCapturedFrameIndex ||
-        frame.stamp.segment == UINT32_MAX) {
-      return Error{ErrorCode::kInvalidArgument,
-                   fmt::format("the frame with segment {}, frame_index {} and {} payload bytes is "
-                               "out of range",
-                               frame.stamp.segment, frame.stamp.frame_index, frame.payload.size())};
-    }
-  }
-  return {};
-}
-
 /// The participant entry comes last, so that a declaration is not stored before its frames.
 std::vector<pb::Chunk> encode_addition(const TakeAddition& addition) {
   const pb::Participant& participant = addition.participant;
@@ -57,11 +40,11 @@ Future<Status> check_addition_allowed(TakeCatalog& catalog, TakeId take_id, Memb
     co_return Status();
   const Status status = co_await catalog.confirm_state(*current);
   if (!status) co_return status;
+  if (is_moved(current->state)) co_return make_unreadable_take_error(current->state);
   if (current->state.is_deleted()) {
     co_return Error{ErrorCode::kNotFound, "take " + format_take_id(take_id) + " is deleted"};
   }
-  co_return Error{ErrorCode::kPermissionDenied, fmt::format("member {} is erased from take {}",
-                                                            member_id, format_take_id(take_id))};
+  co_return make_erased_member_error(take_id, member_id);
 }
 
 /// A deletion or erasure that overtakes the check still wins, because replicas apply it to every
@@ -86,6 +69,23 @@ Future<Status> save_addition(TakeCatalog& catalog, TakeId take_id, MemberId memb
 }
 
 }  // namespace
+
+Status validate_addition(const TakeAddition& addition) {
+  if (addition.participant.user_id().empty()) {
+    return Error{ErrorCode::kInvalidArgument, "participant.user_id is empty"};
+  }
+  for (const StemFrame& frame : addition.frames) {
+    if (frame.payload.size() > kMaxPayloadBytes ||
+        frame.stamp.frame_index >= protocol::kMaxCapturedFrameIndex ||
+        frame.stamp.segment == UINT32_MAX) {
+      return Error{ErrorCode::kInvalidArgument,
+                   fmt::format("the frame with segment {}, frame_index {} and {} payload bytes is "
+                               "out of range",
+                               frame.stamp.segment, frame.stamp.frame_index, frame.payload.size())};
+    }
+  }
+  return {};
+}
 
 Future<Status> add_to_take(TakeCatalog& catalog, const TakeAddition& addition) {
   const Status status = validate_addition(addition);

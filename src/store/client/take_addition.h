@@ -8,4 +8,6 @@ namespace cuckoo::store {
 /// Implements StoreClient::add_to_take().
 Future<Status> add_to_take(TakeCatalog& catalog, const TakeAddition& addition);
 
+Status validate_addition(const TakeAddition& addition);
+
 }  // namespace cuckoo::store

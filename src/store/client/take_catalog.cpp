@@ -93,16 +93,7 @@ TakeIdPage merge_listings(const pb::ListTakesRequest& request,
     sort_keys.insert(response.sort_keys().begin(), response.sort_keys().end());
   }
   // Stores list one key past the limit, which shows whether another page follows.
-  TakeIdPage page;
-  for (const std::string& sort_key : sort_keys) {
-    if (sort_key.size() < kEncodedTakeIdBytes) continue;
-    auto suffix = std::string_view(sort_key).substr(sort_key.size() - kEncodedTakeIdBytes);
-    page.take_ids.push_back(consume_take_id(suffix));
-    if (page.take_ids.size() < request.limit()) continue;
-    if (sort_keys.size() > request.limit()) page.last_sort_key = sort_key;
-    break;
-  }
-  return page;
+  return make_take_id_page(sort_keys, request.limit());
 }
 
 Future<Result<TakeIdPage>> query_take_ids(QuorumCaller caller, pb::ListTakesRequest request) {
@@ -124,6 +115,20 @@ Future<Result<TakeIdPage>> query_take_ids(QuorumCaller caller, pb::ListTakesRequ
 }
 
 }  // namespace
+
+TakeIdPage make_take_id_page(const std::set<std::string>& sort_keys, size_t limit) {
+  TakeIdPage page;
+  for (const std::string& sort_key : sort_keys) {
+    if (sort_key.size() < kEncodedTakeIdBytes) continue;
+    auto suffix = std::string_view(sort_key).substr(sort_key.size() - kEncodedTakeIdBytes);
+    page.take_ids.push_back(consume_take_id(suffix));
+    page.sort_keys.push_back(sort_key);
+    if (page.take_ids.size() < limit) continue;
+    if (sort_keys.size() > limit) page.last_sort_key = sort_key;
+    break;
+  }
+  return page;
+}
 
 template <typename T>
 Future<Result<T>> TakeCatalog::retry_quorum_call(
@@ -166,7 +171,16 @@ Future<Result<QuorumState>> TakeCatalog::read_state(TakeId take_id) {
       [take_id](const QuorumCaller& caller) { return query_state(caller, take_id); });
 }
 
-Future<Result<TakeIdPage>> TakeCatalog::list_take_ids(const pb::ListTakesRequest& request) {
+Future<Result<QuorumState>> TakeCatalog::read_confirmed_state(TakeId take_id) {
+  Result<QuorumState> current = co_await read_state(take_id);
+  if (!current) co_return current;
+  const Status status = co_await confirm_state(*current);
+  if (!status) co_return status.error();
+  co_return current;
+}
+
+Future<Result<TakeIdPage>> TakeCatalog::list_take_ids(pb::ListTakesRequest request) {
+  request.set_lists_moved_takes(has_archive_);
   return retry_quorum_call<TakeIdPage>(
       [request](const QuorumCaller& caller) { return query_take_ids(caller, request); });
 }

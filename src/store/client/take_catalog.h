@@ -11,6 +11,7 @@ inline constexpr size_t kTakeConcurrency = 16;
 
 struct TakeIdPage {
   std::vector<TakeId> take_ids;
+  std::vector<std::string> sort_keys;
   std::string last_sort_key;  ///< Empty on the last page.
 };
 
@@ -29,6 +30,9 @@ inline Error to_unknown_outcome(const Error& error) {
   return {ErrorCode::kUnknownOutcome, error.message};
 }
 
+/// Returns the first `limit` of `sort_keys`, each of which ends with a take id.
+TakeIdPage make_take_id_page(const std::set<std::string>& sort_keys, size_t limit);
+
 /// Reads, writes and lists take states on quorums of their replicas.
 class TakeCatalog {
  public:
@@ -38,6 +42,23 @@ class TakeCatalog {
         placement_(environment_) {}
 
   Future<Result<QuorumState>> read_state(TakeId take_id);
+  /// Calls read_state() and confirm_state().
+  Future<Result<QuorumState>> read_confirmed_state(TakeId take_id);
+  /// Sends `request` with the state of `current` to its holders in turn, until one serves it.
+  template <typename Response, typename Request>
+  Future<Result<Response>> read_from_replica(QuorumState current, Request request) {
+    if (!is_readable(current.state)) co_return make_unreadable_take_error(current.state);
+    *request.mutable_state() = current.state;
+    Error error;
+    for (const std::string& address : current.addresses) {
+      Result<Response> response =
+          co_await environment_.transport.call<Response>(address, request, kStoreCallTimeout);
+      if (response || response.has_error(ErrorCode::kNotFound)) co_return response;
+      if (error.code != ErrorCode::kDataLoss) error = response.error();
+    }
+    if (error.code != ErrorCode::kDataLoss) error.code = ErrorCode::kUnavailable;
+    co_return error;
+  }
   /// Succeeds once two replicas have merged `state`.
   Future<Status> write_state(const pb::TakeState& state);
   /// Makes sure that no later read misses the revision, erasures or deletion of `current`.
@@ -45,7 +66,9 @@ class TakeCatalog {
   /// Like write_state(), for all of `request`'s chunks, which are of one take. Fails with
   /// kRateLimited if they exceed the member's quota.
   Future<Status> append_chunks(pb::AppendRequest request);
-  Future<Result<TakeIdPage>> list_take_ids(const pb::ListTakesRequest& request);
+  Future<Result<TakeIdPage>> list_take_ids(pb::ListTakesRequest request);
+  /// Declares that the callers of list_take_ids() also consult the archive.
+  void enable_archive() { has_archive_ = true; }
 
   /// Its transport accepts the stores' addresses.
   [[nodiscard]] const Environment& get_environment() const { return environment_; }
@@ -60,6 +83,7 @@ class TakeCatalog {
   StoreTransport transport_;
   Environment environment_;
   PlacementCache placement_;
+  bool has_archive_ = false;
 };
 
 }  // namespace cuckoo::store

@@ -1,5 +1,7 @@
 #include "store/client/take_state.h"
 
+#include <fmt/core.h>
+
 #include <set>
 #include <tuple>
 
@@ -24,7 +26,58 @@ void merge_proposals(const pb::TakeState& left, const pb::TakeState& right, pb::
   }
 }
 
+void merge_erasures(const pb::TakeState& left, const pb::TakeState& right, pb::TakeState& merged) {
+  std::set<MemberId> erased_ids(left.erased_member_ids().begin(), left.erased_member_ids().end());
+  erased_ids.insert(right.erased_member_ids().begin(), right.erased_member_ids().end());
+  merged.mutable_erased_member_ids()->Assign(erased_ids.begin(), erased_ids.end());
+  for (const MemberId member_id : erased_ids) remove_member(*merged.mutable_users(), member_id);
+}
+
+/// A deletion outranks a move.
+pb::TakeState merge_into_tombstone(const pb::TakeState& left, const pb::TakeState& right) {
+  auto tombstone = make_take_message<pb::TakeState>(to_take_id(left.take()));
+  tombstone.set_is_fenced(true);
+  tombstone.set_is_deleted(true);
+  if (left.is_deleted() == is_moved(left) && right.is_deleted() == is_moved(right)) {
+    merge_erasures(left, right, tombstone);
+    tombstone.mutable_archive()->set_is_moved(true);
+    tombstone.mutable_archive()->set_erasure_count(
+        std::max(left.archive().erasure_count(), right.archive().erasure_count()));
+  } else if (left.archive().has_tombstone() || right.archive().has_tombstone()) {
+    tombstone.mutable_archive()->set_has_tombstone(true);
+  }
+  return tombstone;
+}
+
+pb::ArchiveProgress merge_progress(const pb::ArchiveProgress& left,
+                                   const pb::ArchiveProgress& right) {
+  pb::ArchiveProgress merged = std::max(left, right, [](const auto& first, const auto& second) {
+    return std::pair(first.revision(), first.awaits_uploads()) <
+           std::pair(second.revision(), second.awaits_uploads());
+  });
+  merged.set_erasure_count(std::max(left.erasure_count(), right.erasure_count()));
+  merged.set_is_frozen(left.is_frozen() || right.is_frozen());
+  return merged;
+}
+
 }  // namespace
+
+std::optional<pb::ArchiveQueue> find_archive_queue(const pb::TakeState& state) {
+  const pb::ArchiveProgress& progress = state.archive();
+  if (is_open(state) || progress.has_tombstone()) return std::nullopt;
+  if (get_erased_members(state).size() > progress.erasure_count()) return pb::ARCHIVE_QUEUE_CHANGED;
+  if (is_moved(state)) return std::nullopt;
+  if (state.is_deleted() || get_revision(state) > progress.revision() || progress.is_frozen())
+    return pb::ARCHIVE_QUEUE_CHANGED;
+  return progress.awaits_uploads() ? pb::ARCHIVE_QUEUE_INCOMPLETE : pb::ARCHIVE_QUEUE_COMPLETE;
+}
+
+std::string make_user_sort_key(int64_t started_unix_ms, TakeId take_id) {
+  std::string key;
+  append_big_endian(key, ~static_cast<uint64_t>(started_unix_ms));
+  append_take_id(key, take_id);
+  return key;
+}
 
 pb::TakeKey to_take_key(TakeId take_id) {
   pb::TakeKey key;
@@ -34,12 +87,7 @@ pb::TakeKey to_take_key(TakeId take_id) {
 }
 
 pb::TakeState merge_states(const pb::TakeState& left, const pb::TakeState& right) {
-  if (left.is_deleted() || right.is_deleted()) {
-    auto tombstone = make_take_message<pb::TakeState>(to_take_id(left.take()));
-    tombstone.set_is_fenced(true);
-    tombstone.set_is_deleted(true);
-    return tombstone;
-  }
+  if (left.is_deleted() || right.is_deleted()) return merge_into_tombstone(left, right);
   // Two manifests share an index only if etcd was lost during a seal. The replicas must still
   // converge, and the loser's chunks then make a new revision.
   const auto get_rank = [](const pb::TakeState& state) {
@@ -57,10 +105,9 @@ pb::TakeState merge_states(const pb::TakeState& left, const pb::TakeState& right
   add_missing_users(left, merged);
   add_missing_users(right, merged);
   std::ranges::sort(*merged.mutable_users(), {}, &pb::TakeState::User::member_id);
-  std::set<MemberId> erased_ids(left.erased_member_ids().begin(), left.erased_member_ids().end());
-  erased_ids.insert(right.erased_member_ids().begin(), right.erased_member_ids().end());
-  merged.mutable_erased_member_ids()->Assign(erased_ids.begin(), erased_ids.end());
-  for (const MemberId member_id : erased_ids) remove_member(*merged.mutable_users(), member_id);
+  merge_erasures(left, right, merged);
+  if (left.has_archive() || right.has_archive())
+    *merged.mutable_archive() = merge_progress(left.archive(), right.archive());
   return merged;
 }
 
@@ -92,8 +139,28 @@ Error make_no_take_error(TakeId take_id) {
   return {ErrorCode::kNotFound, "there is no finished take " + format_take_id(take_id)};
 }
 
+Error make_unreadable_take_error(const pb::TakeState& state) {
+  const TakeId take_id = to_take_id(state.take());
+  if (!is_moved(state)) return make_no_take_error(take_id);
+  return {ErrorCode::kUnavailable, "take " + format_take_id(take_id) + " has moved to the archive"};
+}
+
+Error make_no_revision_error(TakeId take_id, uint32_t revision, uint32_t newest_revision) {
+  return {ErrorCode::kNotFound, fmt::format("take {} has no revision {}; the newest is {}",
+                                            format_take_id(take_id), revision, newest_revision)};
+}
+
+Error make_no_stem_error(TakeId take_id, MemberId member_id) {
+  return {ErrorCode::kNotFound,
+          fmt::format("take {} has no stem of member {}", format_take_id(take_id), member_id)};
+}
+
+Error make_erased_member_error(TakeId take_id, MemberId member_id) {
+  return {ErrorCode::kPermissionDenied,
+          fmt::format("member {} is erased from take {}", member_id, format_take_id(take_id))};
+}
+
 std::string hash_user_id(std::string_view user_id) {
-  constexpr size_t kUserHashBytes = 16;
   const protocol::Key digest = protocol::compute_sha256(as_byte_span(user_id));
   return std::string(as_string_view(digest).substr(0, kUserHashBytes));
 }

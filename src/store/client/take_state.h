@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <span>
 #include <string>
 #include <tuple>
@@ -24,6 +25,14 @@ inline bool is_readable(const pb::TakeState& state) { return state.manifest_id()
 inline bool is_open(const pb::TakeState& state) {
   return !is_readable(state) && !state.is_deleted();
 }
+/// The take exists, but only in the archive.
+inline bool is_moved(const pb::TakeState& state) { return state.archive().is_moved(); }
+/// started_unix_ms is from one mixer's clock, and sealed_unix_ms from those of two stores.
+inline int64_t get_finish_unix_ms(const pb::TakeState& state) {
+  return std::max(state.started_unix_ms(), state.sealed_unix_ms());
+}
+/// Returns nothing if the take needs no more work from an archiver.
+std::optional<pb::ArchiveQueue> find_archive_queue(const pb::TakeState& state);
 /// `state` must be readable.
 inline uint32_t get_revision(const pb::TakeState& state) { return std::max(state.revision(), 1U); }
 inline std::span<const MemberId> get_erased_members(const pb::TakeState& state) {
@@ -33,14 +42,15 @@ inline std::span<const MemberId> get_erased_members(const pb::TakeState& state) 
 /// True if `state` has a deletion or erasure that `earlier_state` lacks.
 inline bool has_new_removal(const pb::TakeState& earlier_state, const pb::TakeState& state) {
   return state.is_deleted() != earlier_state.is_deleted() ||
+         is_moved(state) != is_moved(earlier_state) ||
          state.erased_member_ids_size() != earlier_state.erased_member_ids_size();
 }
 
 /// Equal for a state and a later one unless readers see a difference.
-using VisibleVersion = std::tuple<TakeId, uint64_t, int, bool>;
+using VisibleVersion = std::tuple<TakeId, uint64_t, int, bool, bool>;
 inline VisibleVersion get_visible_version(const pb::TakeState& state) {
   return {to_take_id(state.take()), state.manifest_id(), state.erased_member_ids_size(),
-          state.is_deleted()};
+          state.is_deleted(), is_moved(state)};
 }
 
 /// Returns the earliest state that is at or past both. Commutative, associative and idempotent.
@@ -59,8 +69,18 @@ bool has_user(const pb::TakeState& state, MemberId member_id);
 void add_missing_users(const pb::TakeState& source, pb::TakeState& target);
 
 Error make_no_take_error(TakeId take_id);
+/// kUnavailable for a moved take, and otherwise make_no_take_error().
+Error make_unreadable_take_error(const pb::TakeState& state);
+Error make_no_revision_error(TakeId take_id, uint32_t revision, uint32_t newest_revision);
+Error make_no_stem_error(TakeId take_id, MemberId member_id);
+Error make_erased_member_error(TakeId take_id, MemberId member_id);
 
 /// The form in which a user id appears in take states and index keys.
 std::string hash_user_id(std::string_view user_id);
+inline constexpr size_t kUserHashBytes = 16;
+/// Every finished take is also indexed under this hash.
+inline const std::string kAllUsersHash(kUserHashBytes, '\0');
+/// Orders a user's takes, newest first.
+std::string make_user_sort_key(int64_t started_unix_ms, TakeId take_id);
 
 }  // namespace cuckoo::store

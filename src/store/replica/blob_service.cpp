@@ -80,7 +80,7 @@ Future<Result<pb::TakeStateResponse>> BlobService::fence_take(pb::FenceRequest r
   const TakeId take_id = to_take_id(request.take());
   const uint64_t incarnation = replica_.get_incarnation();
   const auto write_fence = [&](DiskTransaction& transaction) {
-    apply_fence(transaction, take_id, request.seal_id());
+    apply_fence(transaction, take_id, request.seal_id(), request.freezes_take());
   };
   Status status = replica_.check_epoch(take_id.room_id, request.group_epoch());
   if (status) status = co_await replica_.run_write(write_fence);

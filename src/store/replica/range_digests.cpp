@@ -7,9 +7,9 @@ namespace cuckoo::store {
 namespace {
 
 constexpr char kDigestTag = 'h';
-/// Exists once every group has digests.
+/// Exists once every group has digests, and since version 2 all keys of update_derived_keys().
 constexpr std::string_view kDigestVersionKey = "h";
-constexpr std::string_view kDigestVersion = "1";
+constexpr std::string_view kDigestVersion = "2";
 /// A transaction of rebuild_digests() starts no further group after this many takes.
 constexpr size_t kRebuildBatchTakes = 100'000;
 
@@ -79,6 +79,7 @@ size_t rebuild_group_digests(DiskTransaction& transaction, uint32_t group_index)
   size_t take_count = 0;
   for (std::vector<pb::TakeState> states; !(states = list_states(transaction, query)).empty();) {
     for (const pb::TakeState& state : states) {
+      update_derived_keys(transaction, {}, state);
       const Digest digest = compute_state_digest(state);
       for (size_t size = 1; size <= kMaxRangePrefixBytes; ++size)
         digests[make_digest_key(size, state)].add_digest(digest);

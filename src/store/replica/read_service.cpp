@@ -58,6 +58,7 @@ ReadService::ReadService(Replica& replica, Repairer& repairer, ChangeFeed& chang
   replica.add_handler(*this, &ReadService::list_finished_takes);
   replica.add_handler(*this, &ReadService::read_manifest);
   replica.add_handler(*this, &ReadService::read_stem);
+  replica.add_handler(*this, &ReadService::list_revisions);
 }
 
 Future<Result<pb::PlacementMap>> ReadService::get_placement_map(pb::PlacementMapRequest) {
@@ -88,11 +89,17 @@ Future<Result<pb::ListTakesResponse>> ReadService::list_finished_takes(
   response.set_trust(replica_.get_trust());
   *response.mutable_verified_groups() =
       to_group_indexes(replica_.get_trust_state().get_verified_groups(Comparison::kStates));
+  bool has_moved_takes = false;
   const auto read_keys = [&](DiskReader& reader) {
     for (std::string& key : list_sort_keys(reader, request)) response.add_sort_keys(std::move(key));
+    has_moved_takes = reader.read_record(kMovedTakesKey).has_value();
   };
   const uint64_t incarnation = replica_.get_incarnation();
   Status status = co_await replica_.run_read(read_keys);
+  if (has_moved_takes && !request.lists_open_takes() && !request.lists_moved_takes()) {
+    co_return Error{ErrorCode::kUnavailable,
+                    "takes have moved to an archive, which this coordinator's settings lack"};
+  }
   // The listing omits what is removed, and so can a replica that has missed the take's seal.
   GroupSet groups = replica_.get_held_groups();
   if (request.user_hash().empty()) groups &= GroupSet().set(get_group_index(request.room_id()));
@@ -113,14 +120,14 @@ Future<Status> ReadService::read_with_repair(
   // A newer revision that this store knows may not have reached a quorum yet.
   const bool is_named = revision != kNewestRevision;
   if (!is_named) revision = get_revision(state);
-  const auto make_no_revision_error = [&] {
-    return Error{is_named ? ErrorCode::kNotFound : ErrorCode::kUnavailable,
-                 fmt::format("take {} has no revision {}; the newest is {}",
-                             format_take_id(take_id), revision, get_revision(state))};
+  const auto make_revision_error = [&] {
+    Error error = make_no_revision_error(take_id, revision, get_revision(state));
+    if (!is_named) error.code = ErrorCode::kUnavailable;
+    return error;
   };
-  if (revision > get_revision(state)) co_return make_no_revision_error();
+  if (revision > get_revision(state)) co_return make_revision_error();
   for (int attempt_count = 0; attempt_count < kReadAttemptCount; ++attempt_count) {
-    if (!is_readable(state)) co_return make_no_take_error(take_id);
+    if (!is_readable(state)) co_return make_unreadable_take_error(state);
     BlobKeys missing_keys(1, make_manifest_key(state.manifest_id()));
     bool is_state_current = false;
     bool is_skipped = false;
@@ -145,7 +152,7 @@ Future<Status> ReadService::read_with_repair(
       state = merged;
     };
     Status status = co_await replica_.run_read(read_take);
-    if (status && is_skipped) co_return make_no_revision_error();
+    if (status && is_skipped) co_return make_revision_error();
     if (status && is_removal_new) {
       // The reader's quorum has not seen it, so the next one could miss it.
       const QuorumCaller caller = replica_.make_caller();
@@ -170,6 +177,19 @@ Future<Result<pb::Manifest>> ReadService::read_manifest(pb::ReadManifestRequest 
   co_return make_response(status, std::move(manifest));
 }
 
+Future<Result<pb::ListRevisionsResponse>> ReadService::list_revisions(
+    pb::ListRevisionsRequest request) {
+  pb::ListRevisionsResponse response;
+  const auto copy_revisions = [&](DiskReader&, SealedTake& sealed) {
+    response.Clear();
+    for (const auto& [revision, id] : sealed.earlier_manifest_ids) response.add_revisions(revision);
+    response.add_revisions(sealed.manifest.revision());
+    return BlobKeys();
+  };
+  const Status status = co_await read_with_repair(request.state(), kNewestRevision, copy_revisions);
+  co_return make_response(status, std::move(response));
+}
+
 Future<Result<pb::StemPage>> ReadService::read_stem(pb::ReadStemRequest request) {
   const TakeId take_id = to_take_id(request.state().take());
   std::optional<pb::StemPage> page;
@@ -184,8 +204,7 @@ Future<Result<pb::StemPage>> ReadService::read_stem(pb::ReadStemRequest request)
   const Status status = co_await read_with_repair(request.state(), request.revision(), fill_page);
   if (!status) co_return status.error();
   if (page) co_return std::move(*page);
-  co_return Error{ErrorCode::kNotFound, fmt::format("take {} has no stem of member {}",
-                                                    format_take_id(take_id), request.member_id())};
+  co_return make_no_stem_error(take_id, request.member_id());
 }
 
 }  // namespace cuckoo::store

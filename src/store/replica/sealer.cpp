@@ -65,6 +65,7 @@ void log_stems_without_user(const pb::Manifest& manifest, const pb::TakeState& s
 Sealer::Sealer(Replica& replica, Repairer& repairer) : replica_(replica), repairer_(repairer) {
   replica.add_handler(*this, &Sealer::handle_seal_request);
   replica.add_handler(*this, &Sealer::accept_proposal);
+  replica.add_handler(*this, &Sealer::finalize_take);
 }
 
 Future<Result<pb::Empty>> Sealer::handle_seal_request(pb::SealRequest request) {
@@ -73,6 +74,12 @@ Future<Result<pb::Empty>> Sealer::handle_seal_request(pb::SealRequest request) {
   if (!acknowledged_keys) co_return acknowledged_keys.error();
   auto attempt = seal_take(
       take_id, {std::move(*request.mutable_description()), std::move(*acknowledged_keys)});
+  const Status status = co_await attempt;
+  co_return make_response<pb::Empty>(status);
+}
+
+Future<Result<pb::Empty>> Sealer::finalize_take(pb::FinalizeTakeRequest request) {
+  auto attempt = seal_take(to_take_id(request.take()), {.finalizes_take = true});
   const Status status = co_await attempt;
   co_return make_response<pb::Empty>(status);
 }
@@ -226,14 +233,16 @@ Future<Status> Sealer::load_base(pb::TakeState state, BlobKeys acknowledged_keys
 
 Future<Result<Sealer::Decision>> Sealer::choose_manifest(TakeId take_id, SealKey& seal_key,
                                                          WriterDeclaration declaration) {
-  Result<FencedTake> fenced = co_await fence_with_highest_id(take_id, seal_key);
+  Result<FencedTake> fenced =
+      co_await fence_with_highest_id(take_id, seal_key, declaration.finalizes_take);
   if (!fenced) co_return fenced.error();
   const pb::TakeState& previous = fenced->state;
   if (previous.is_deleted()) co_return Decision{previous};
   AssemblyInput input{.take_id = take_id,
                       .new_keys = std::move(fenced->keys),
                       .description = std::move(declaration.description),
-                      .revision_floor = fenced->revision_floor};
+                      .revision_floor = fenced->revision_floor,
+                      .is_final = declaration.finalizes_take};
   input.erased_member_ids.assign(previous.erased_member_ids().begin(),
                                  previous.erased_member_ids().end());
   if (is_readable(previous)) {
@@ -243,7 +252,7 @@ Future<Result<Sealer::Decision>> Sealer::choose_manifest(TakeId take_id, SealKey
     input.new_keys = unite_keys(input.new_keys, declaration.acknowledged_keys);
   }
   std::erase_if(input.new_keys, std::mem_fn(&BlobKey::is_manifest));
-  if (!input.has_news()) co_return Decision{previous};
+  if (!input.needs_manifest()) co_return Decision{previous};
 
   // A proposal under an earlier key may have won before etcd lost its data, and be on one replica
   // that the fence has missed. No other manifest outranks a winner.
@@ -320,11 +329,11 @@ Future<Result<pb::TakeState>> Sealer::decide_manifest(const FencedTake& fenced,
   co_return make_response(status, std::move(state));
 }
 
-Future<Result<Sealer::FencedTake>> Sealer::fence_with_highest_id(TakeId take_id,
-                                                                 SealKey& seal_key) {
+Future<Result<Sealer::FencedTake>> Sealer::fence_with_highest_id(TakeId take_id, SealKey& seal_key,
+                                                                 bool freezes_take) {
   for (int round = 0; round < kMaxSealRounds; ++round) {
     const uint64_t seal_id = seal_key.state.proposal().seal_id();
-    Result<FencedTake> fenced = co_await fence_replicas(take_id, seal_id);
+    Result<FencedTake> fenced = co_await fence_replicas(take_id, seal_id, freezes_take);
     if (!fenced || fenced->state.fenced_seal_id() <= seal_id) co_return fenced;
     seal_key.state.mutable_proposal()->set_seal_id(create_seal_id(fenced->state.fenced_seal_id()));
     const cluster::Transaction takeover;
@@ -334,12 +343,14 @@ Future<Result<Sealer::FencedTake>> Sealer::fence_with_highest_id(TakeId take_id,
   co_return make_contention_error();
 }
 
-Future<Result<Sealer::FencedTake>> Sealer::fence_replicas(TakeId take_id, uint64_t seal_id) {
+Future<Result<Sealer::FencedTake>> Sealer::fence_replicas(TakeId take_id, uint64_t seal_id,
+                                                          bool freezes_take) {
   const QuorumCaller caller = replica_.make_caller();
   const pb::PlacementGroup& group = get_group(caller.get_map(), take_id.room_id);
   auto request = make_take_message<pb::FenceRequest>(take_id);
   request.set_group_epoch(group.epoch());
   request.set_seal_id(seal_id);
+  request.set_freezes_take(freezes_take);
   const auto is_sufficient = [&group](const pb::PlacementMap& map, const auto& answers) {
     return has_read_quorum(group, get_votes(map, answers));
   };

@@ -8,6 +8,8 @@ namespace cuckoo::store {
 struct WriterDeclaration {
   std::optional<pb::TakeDescription> description;
   BlobKeys acknowledged_keys;
+  /// Freezes the finished take, and gives it a final manifest.
+  bool finalizes_take = false;
 };
 
 /// Finishes takes and revises finished ones. The protocol is described in docs/take-store.md.
@@ -48,6 +50,7 @@ class Sealer {
   };
 
   Future<Result<pb::Empty>> handle_seal_request(pb::SealRequest request);
+  Future<Result<pb::Empty>> finalize_take(pb::FinalizeTakeRequest request);
   Future<Result<pb::WriteResponse>> accept_proposal(pb::ProposeRequest request);
 
   Future<Status> attempt_seal(TakeId take_id, WriterDeclaration declaration);
@@ -56,9 +59,10 @@ class Sealer {
   Future<Status> update_seal_key(SealKey& seal_key, cluster::Transaction transaction);
   /// Exceeds `highest_seal_id`. It follows the wall clock, so that a later key's is rarely lower.
   uint64_t create_seal_id(uint64_t highest_seal_id);
-  Future<Result<FencedTake>> fence_replicas(TakeId take_id, uint64_t seal_id);
+  Future<Result<FencedTake>> fence_replicas(TakeId take_id, uint64_t seal_id, bool freezes_take);
   /// Raises the key's seal id if a replica has been fenced with a higher one.
-  Future<Result<FencedTake>> fence_with_highest_id(TakeId take_id, SealKey& seal_key);
+  Future<Result<FencedTake>> fence_with_highest_id(TakeId take_id, SealKey& seal_key,
+                                                   bool freezes_take);
   Future<Result<SealedTake>> load_manifest(TakeId take_id, uint64_t manifest_id);
   /// Sets the base of `input`, and reduces its new_keys to those that the base lacks.
   Future<Status> load_base(pb::TakeState state, BlobKeys acknowledged_keys, AssemblyInput& input);

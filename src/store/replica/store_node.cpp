@@ -1,6 +1,7 @@
 #include "store/replica/store_node.h"
 
 #include "store/client/store_transport.h"
+#include "store/replica/archive_queue.h"
 #include "store/replica/etcd_witness.h"
 #include "store/replica/fence_service.h"
 #include "store/replica/placement_controller.h"
@@ -81,6 +82,7 @@ class ReplicatedStoreNode final : public StoreNode {
   BlobService blob_service_{replica_};
   FenceService fence_service_{replica_};
   ChangeFeed change_feed_;
+  ArchiveQueueService archive_queue_service_{replica_, change_feed_};
   ComparisonService comparison_service_{replica_};
   Repairer repairer_{replica_};
   Scrubber scrubber_{replica_, repairer_, blob_service_};

@@ -214,9 +214,7 @@ Detached delete_expired_takes(Replica& replica, ChangeFeed& change_feed,
     const auto read_page = [&](DiskReader& reader) { states = list_states(reader, query); };
     const auto delete_if_expired = [&](size_t index) {
       pb::TakeState& state = states[index];
-      // started_unix_ms is from one mixer's clock, and sealed_unix_ms from those of two stores.
-      if (!is_readable(state) ||
-          std::max(state.started_unix_ms(), state.sealed_unix_ms()) >= cutoff_unix_ms) {
+      if (!is_readable(state) || get_finish_unix_ms(state) >= cutoff_unix_ms) {
         return make_ready_future(Status());
       }
       state.set_is_deleted(true);

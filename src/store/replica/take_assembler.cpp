@@ -286,11 +286,16 @@ Future<Result<SealedTake>> TakeAssembler::assemble_take(AssemblyInput input) {
   SealedTake& sealed = assembly.sealed;
   sealed.chunk_keys = unite_keys(sealed.chunk_keys, input.new_keys);
   sealed.lost_keys = subtract_keys(sealed.lost_keys, input.new_keys);
-  sealed.confirmed_member_ids.clear();
+  sealed.is_final = input.is_final;
   if (input.base) {
     ++sealed.manifest_index;
     for (const BlobKey& key : input.new_keys) sealed.late_chunks[key] = sealed.manifest_index;
   }
+  if (!input.has_news()) {
+    number_manifest(input, sealed);
+    co_return std::move(sealed);
+  }
+  sealed.confirmed_member_ids.clear();
   Status status = co_await hash_chunks(assembly);
   if (!status) co_return status.error();
   status = co_await describe_take(assembly, input);

@@ -18,11 +18,15 @@ struct AssemblyInput {
   std::vector<MemberId> erased_member_ids;
   /// The highest DiskIdentity.revision_floor of the fenced replicas.
   uint32_t revision_floor = 0;
+  bool is_final = false;
 
   /// Returns revision_floor if the take of `manifest` may have started before that time, else 0.
   [[nodiscard]] uint32_t get_min_number(const pb::Manifest& manifest) const;
   /// False if the manifest would equal `base`.
   [[nodiscard]] bool has_news() const;
+  [[nodiscard]] bool needs_manifest() const {
+    return !(base && base->is_final) && (is_final || has_news());
+  }
 };
 
 /// Builds the manifests of seals. The earlier blocks of an open take are hashed while it is still

@@ -1,5 +1,6 @@
 #include "store/replica/take_table.h"
 
+#include "store/replica/archive_queue.h"
 #include "store/replica/range_digests.h"
 
 namespace cuckoo::store {
@@ -7,12 +8,16 @@ namespace {
 
 char get_user_index_tag(bool is_open_take) { return is_open_take ? 'v' : 'u'; }
 
-/// Sorts a user's newest take first.
-std::string make_user_key(const pb::TakeState& state, const pb::TakeState::User& user) {
-  std::string key = get_user_index_tag(is_open(state)) + user.user_hash();
-  append_big_endian(key, ~static_cast<uint64_t>(state.started_unix_ms()));
-  append_take_id(key, to_take_id(state.take()));
-  return key;
+/// The keys with empty values that follow from `state`.
+std::vector<std::string> list_derived_keys(const pb::TakeState& state) {
+  const char tag = get_user_index_tag(is_open(state));
+  const std::string sort_key =
+      make_user_sort_key(state.started_unix_ms(), to_take_id(state.take()));
+  std::vector<std::string> keys;
+  for (const auto& user : state.users()) keys.push_back(tag + user.user_hash() + sort_key);
+  if (is_readable(state)) keys.push_back(tag + kAllUsersHash + sort_key);
+  if (auto key = make_archive_queue_key(state)) keys.push_back(std::move(*key));
+  return keys;
 }
 
 pb::TakeState parse_state(std::string_view bytes) {
@@ -146,7 +151,10 @@ std::vector<std::string> list_sort_keys(DiskReader& reader, const pb::ListTakesR
                              request.user_hash();
   std::string range_prefix = prefix;
   if (!is_by_user) append_big_endian(range_prefix, request.room_id());
-  const auto is_listed = request.lists_open_takes() ? is_open : is_readable;
+  const auto is_listed = [&](const pb::TakeState& state) {
+    if (request.lists_open_takes()) return is_open(state);
+    return is_readable(state) || (request.lists_moved_takes() && is_moved(state));
+  };
   std::vector<std::string> sort_keys;
   reader.scan_keys(
       std::max(range_prefix, prefix + request.start_after() + '\0'), get_prefix_end(range_prefix),
@@ -205,6 +213,18 @@ BlobKeys list_unreferenced_blobs(DiskReader& reader, const pb::TakeState& state)
   return sealed ? select_unreferenced_keys(reader, state, *sealed, keys) : keys;
 }
 
+void update_derived_keys(DiskTransaction& transaction, const pb::TakeState& previous_state,
+                         const pb::TakeState& state) {
+  const std::vector<std::string> previous_keys = list_derived_keys(previous_state);
+  const std::vector<std::string> keys = list_derived_keys(state);
+  for (const std::string& key : previous_keys) {
+    if (std::ranges::count(keys, key) == 0) transaction.delete_record(key);
+  }
+  for (const std::string& key : keys) {
+    if (std::ranges::count(previous_keys, key) == 0) transaction.write_record(key, "");
+  }
+}
+
 pb::TakeState apply_state(DiskTransaction& transaction, const pb::TakeState& state) {
   const TakeId take_id = to_take_id(state.take());
   const std::string state_key = make_take_key(TakeIndex::kStates, take_id);
@@ -217,14 +237,16 @@ pb::TakeState apply_state(DiskTransaction& transaction, const pb::TakeState& sta
 
   transaction.write_record(state_key, merged_bytes);
   update_digests(transaction, stored_bytes ? &stored : nullptr, &merged);
-  for (const auto& user : stored.users()) transaction.delete_record(make_user_key(stored, user));
-  for (const auto& user : merged.users()) transaction.write_record(make_user_key(merged, user), "");
+  update_derived_keys(transaction, stored, merged);
+  if (is_moved(merged) && !transaction.read_record(kMovedTakesKey))
+    transaction.write_record(kMovedTakesKey, "");
   if (std::ranges::any_of(stored.users(),
                           [&](const auto& user) { return !has_user(merged, user.member_id()); }))
     transaction.purge_user_records();
   const std::string open_key = make_take_key(TakeIndex::kOpen, take_id);
   if (is_open(merged)) {
-    transaction.write_record(open_key, "");
+    // A replica that has missed the seal can be frozen too.
+    transaction.write_record(open_key, merged.archive().is_frozen() ? "frozen" : "");
     return merged;
   }
   if (stored_bytes && is_open(stored)) transaction.delete_record(open_key);
@@ -240,8 +262,10 @@ pb::TakeState apply_state(DiskTransaction& transaction, const pb::TakeState& sta
   return merged;
 }
 
-pb::TakeState apply_fence(DiskTransaction& transaction, TakeId take_id, uint64_t seal_id) {
+pb::TakeState apply_fence(DiskTransaction& transaction, TakeId take_id, uint64_t seal_id,
+                          bool freezes_take) {
   auto state = make_take_message<pb::TakeState>(take_id);
+  if (freezes_take) state.mutable_archive()->set_is_frozen(true);
   state.set_is_fenced(true);
   state.set_fenced_seal_id(seal_id);
   return apply_state(transaction, state);
@@ -265,7 +289,7 @@ void set_unconfirmed(DiskTransaction& transaction, TakeId take_id, bool is_uncon
 
 void remove_take(DiskTransaction& transaction, TakeId take_id) {
   const pb::TakeState state = read_state(transaction, take_id);
-  for (const auto& user : state.users()) transaction.delete_record(make_user_key(state, user));
+  update_derived_keys(transaction, state, {});
   if (!state.users().empty()) transaction.purge_user_records();
   delete_blobs(transaction, take_id);
   if (is_open(state)) transaction.delete_record(make_take_key(TakeIndex::kOpen, take_id));
@@ -314,10 +338,12 @@ void write_take_blob(DiskTransaction& transaction, const pb::TakeState& state, B
 bool append_chunk(DiskTransaction& transaction, const pb::Chunk& chunk) {
   const TakeId take_id{chunk.room_id(), chunk.take_number()};
   const BlobKey key{chunk.segment(), chunk.block_index(), chunk.id()};
-  if (chunk.users().empty() && transaction.read_record(make_take_key(TakeIndex::kOpen, take_id))) {
+  if (chunk.users().empty() &&
+      transaction.read_record(make_take_key(TakeIndex::kOpen, take_id)) == "") {
     transaction.write_blob(make_disk_key(take_id, key), chunk.blob());
     return true;
   }
+  if (read_state(transaction, take_id).archive().is_frozen()) return false;
   auto state = make_take_message<pb::TakeState>(take_id);
   *state.mutable_users() = chunk.users();
   state = apply_state(transaction, state);

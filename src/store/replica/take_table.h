@@ -12,6 +12,8 @@ namespace cuckoo::store {
 inline constexpr std::string_view kIdentityKey = "i";
 inline constexpr std::string_view kStoredMapKey = "p";
 inline constexpr std::string_view kScrubCursorKey = "s";
+/// Exists once a take has moved to the archive.
+inline constexpr std::string_view kMovedTakesKey = "A";
 
 /// The first byte of the keys that continue with a take id.
 enum class TakeIndex : char {
@@ -62,11 +64,16 @@ std::optional<BlobKeys> list_needed_blobs(DiskReader& reader, const pb::TakeStat
 /// a manifest. Leaves out those that it lists as lost, unless they are intact here.
 BlobKeys list_unreferenced_blobs(DiskReader& reader, const pb::TakeState& state);
 
+/// Updates the indexes by user and by time, and the archive's queues.
+void update_derived_keys(DiskTransaction& transaction, const pb::TakeState& previous_state,
+                         const pb::TakeState& state);
+
 /// Merges `state` into the stored one and returns the result. Keeps the indexes in step, reconciles
 /// the blobs of a finished take, and marks it incomplete if it needs repair.
 pb::TakeState apply_state(DiskTransaction& transaction, const pb::TakeState& state);
 
-pb::TakeState apply_fence(DiskTransaction& transaction, TakeId take_id, uint64_t seal_id);
+pb::TakeState apply_fence(DiskTransaction& transaction, TakeId take_id, uint64_t seal_id,
+                          bool freezes_take = false);
 bool is_unrevised(DiskReader& reader, TakeId take_id);
 bool is_incomplete(DiskReader& reader, TakeId take_id);
 void set_incomplete(DiskTransaction& transaction, TakeId take_id, bool needs_repair);
@@ -85,7 +92,7 @@ bool reconcile_blobs(DiskTransaction& transaction, const pb::TakeState& state);
 void write_take_blob(DiskTransaction& transaction, const pb::TakeState& state, BlobKey key,
                      std::string_view blob);
 
-/// Returns false, and writes nothing, if the take is deleted.
+/// Returns false, and writes nothing, if the take is deleted or frozen.
 bool append_chunk(DiskTransaction& transaction, const pb::Chunk& chunk);
 
 }  // namespace cuckoo::store

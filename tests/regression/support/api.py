@@ -6,6 +6,8 @@ import os
 import urllib.parse
 from typing import Any, NamedTuple
 
+import xxhash
+
 from .polling import poll_until, wait_until
 
 FRAME_RATE = 50
@@ -142,6 +144,10 @@ def encode_field(number, value):
     return encode_varint(number << 3 | 2) + encode_varint(len(value)) + value
 
 
+def encode_fixed_field(number, value):
+    return encode_varint(number << 3 | 1) + value.to_bytes(8, "little")
+
+
 def encode_upload(take_number, first_frame_index, payloads):
     """Encodes consecutive frames of the take's first segment."""
     run = encode_field(1, take_number) + encode_field(2, first_frame_index)
@@ -166,17 +172,32 @@ class UploadingSinger:
         request = make_join_request()
         self.instance_id = request["instance_id"]
         self.grant = room.api.call("POST", "/v1/member/join", request, token=self.ticket)
-        self.frame_count = 0
+        self.frame_count = self.frame_hash_sum = 0
 
     def upload_frames(self, frame_count):
         """Saves the next frame_count frames, once the song has passed them."""
         self.room.wait_for_position(self.frame_count + frame_count)
-        body = encode_upload(self.room.take_number, self.frame_count, make_payloads(frame_count))
+        payloads = make_payloads(frame_count)
+        self._send_upload(encode_upload(self.room.take_number, self.frame_count, payloads))
+        for payload in payloads:
+            seed = self.room.take_number << 32 | self.frame_count
+            self.frame_hash_sum += xxhash.xxh3_64_intdigest(payload, seed=seed)
+            self.frame_count += 1
+
+    def declare_frames(self):
+        """Declares that the uploaded frames are all that were captured."""
+        number = self.room.take_number
+        frame_range = encode_field(1, number) + encode_field(3, self.frame_count)
+        declaration = (encode_fixed_field(1, int(self.instance_id, 16)) + encode_field(2, 1) +
+                       (encode_field(3, frame_range) if self.frame_count else b"") +
+                       encode_fixed_field(4, self.frame_hash_sum % 2**64))
+        self._send_upload(encode_field(1, number) + encode_field(3, declaration))
+
+    def _send_upload(self, body):
         reply = self.room.api.call("POST", "/v1/member/uploads", body, headers=UPLOAD_HEADERS,
                                    token=self.grant["upload_token"])
         if reply["refused_ranges"]:
             raise RuntimeError(f"the upload to take {self.room.take_id} was refused: {reply}")
-        self.frame_count += frame_count
 
     def leave_room(self):
         """The flag says that every frame is saved, so the take does not wait for this singer."""

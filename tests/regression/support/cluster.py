@@ -153,6 +153,11 @@ class Cluster:
     def get_readiness_status(self, node_id):
         return send_request(f"{get_url(node_id, METRICS_PORT)}/readyz").status
 
+    def read_metric(self, node_id, name):
+        """Returns 0 if the node does not answer."""
+        status, body, _ = send_request(f"{get_url(node_id, METRICS_PORT)}/metrics")
+        return float(body.decode().split(f"\n{name} ")[1].split()[0]) if status == 200 else 0
+
     def get_node_states(self):
         status, body, _ = self.api.send_request("GET", "/v1/status")
         return {node["id"]: node["state"] for node in body["nodes"]} if status == 200 else {}

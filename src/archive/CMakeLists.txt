@@ -1,0 +1,1 @@
+cuckoo_add_module(archive DEPENDS cuckoo_export cuckoo_objects cuckoo_store_replica)

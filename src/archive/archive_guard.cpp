@@ -1,0 +1,78 @@
+#include "archive/archive_guard.h"
+
+#include <fmt/core.h>
+
+#include "archive/archive.pb.h"
+#include "archive/layout.h"
+#include "cluster/keys.h"
+
+namespace cuckoo::archive {
+namespace {
+
+constexpr Duration kBucketCheckInterval = 1min;
+const std::string kArchiveIdKey = cluster::kKeyPrefix + "archive";
+
+}  // namespace
+
+Result<std::string> parse_archive_id(std::string_view text) {
+  pb::ArchiveIdentity identity;
+  if (!parse_document(text, identity))
+    return Error{ErrorCode::kDataLoss, fmt::format("object {} is corrupt", kIdentityKey)};
+  if (identity.format_version() == kFormatVersion) return identity.id();
+  return Error{ErrorCode::kConflict, fmt::format("the archive has format_version {}, expected {}",
+                                                 identity.format_version(), kFormatVersion)};
+}
+
+Future<Status> ArchiveGuard::check_identity() {
+  const auto entry = co_await environment_.key_value_store.get(kArchiveIdKey);
+  if (!entry) co_return entry.error();
+  Result<std::string> text = co_await bucket_.get_object(kIdentityKey);
+  if (text.has_error(ErrorCode::kNotFound) && entry->revision == 0) {
+    pb::ArchiveIdentity identity;
+    identity.set_format_version(kFormatVersion);
+    identity.set_id(fmt::format("{:016x}", environment_.random()));
+    Status status = co_await bucket_.check_settings();
+    if (status)
+      status = co_await bucket_.put_object_if_absent(kIdentityKey, encode_document(identity));
+    if (!status) co_return status;
+    text = encode_document(identity);
+  }
+  if (!text && !text.has_error(ErrorCode::kNotFound)) co_return text.error();
+  const Result<std::string> id = text ? parse_archive_id(*text) : std::string();
+  if (!id && !id.has_error(ErrorCode::kConflict)) co_return id.error();
+  identity_status_ = id ? Status() : Error{ErrorCode::kUnavailable, id.error().message};
+  if (id && entry->revision != 0 && entry->value != *id) {
+    identity_status_ =
+        Error{ErrorCode::kUnavailable,
+              fmt::format("the object store is not the cluster's archive, whose {} has the id {}",
+                          kIdentityKey, entry->value)};
+  }
+  if (!identity_status_) co_return identity_status_;
+  const Status probe = co_await bucket_.put_object_if_absent(kIdentityKey, *text);
+  if (probe) co_return Error{ErrorCode::kConflict, "the object store ignores If-None-Match"};
+  if (!probe.has_error(ErrorCode::kConflict)) co_return probe;
+  if (entry->revision != 0) co_return Status();
+  cluster::Transaction registration;
+  registration.conditions.push_back({kArchiveIdKey, 0});
+  registration.puts.push_back({kArchiveIdKey, *id});
+  const auto revision = co_await environment_.key_value_store.commit(registration);
+  co_return revision ? Status() : revision.error();
+}
+
+Future<Status> ArchiveGuard::check_bucket() {
+  const Time start_time = environment_.scheduler.now();
+  Status status = co_await check_identity();
+  // Another coordinator can have created or registered the identity at the same time.
+  if (status.has_error(ErrorCode::kConflict)) status = co_await check_identity();
+  if (status) status = co_await bucket_.check_settings();
+  is_usable_ = static_cast<bool>(status);
+  next_check_time_ = status ? start_time + kBucketCheckInterval : Time::min();
+  co_return status;
+}
+
+Future<Status> ArchiveGuard::check_bucket_if_due() {
+  if (environment_.scheduler.now() < next_check_time_) return make_ready_future(Status());
+  return check_bucket();
+}
+
+}  // namespace cuckoo::archive

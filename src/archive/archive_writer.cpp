@@ -1,0 +1,161 @@
+#include "archive/archive_writer.h"
+
+#include "archive/stem_part.h"
+#include "store/client/concurrency.h"
+
+namespace cuckoo::archive {
+
+Future<Status> ArchiveWriter::put_empty_objects(std::vector<std::string> keys) {
+  const auto put_object = [&](size_t index) { return bucket_.put_object(keys[index], ""); };
+  co_return co_await store::run_concurrently(keys.size(), kObjectConcurrency, put_object);
+}
+
+Future<Status> ArchiveWriter::delete_objects(std::vector<std::string> keys) {
+  const auto delete_object = [&](size_t index) { return bucket_.delete_object(keys[index]); };
+  co_return co_await store::run_concurrently(keys.size(), kObjectConcurrency, delete_object);
+}
+
+Future<Status> ArchiveWriter::write_index_entries(std::set<IndexEntry> entries) {
+  std::vector<std::string> keys;
+  std::ranges::transform(entries, std::back_inserter(keys), make_index_key);
+  return put_empty_objects(std::move(keys));
+}
+
+Future<Result<std::string>> ArchiveWriter::write_member_file(TakeListing& listing,
+                                                             MemberId member_id,
+                                                             std::string content,
+                                                             std::string extension) {
+  const std::string file = make_member_file(member_id, content, extension);
+  if (listing.files.contains(file)) co_return file;
+  const Status status =
+      co_await bucket_.put_object(make_take_prefix(listing.take_id) + file, std::move(content));
+  if (!status) co_return status.error();
+  listing.add_file(file);
+  co_return file;
+}
+
+Future<Result<pb::ArchivedMember>> ArchiveWriter::write_stem(TakeListing& listing,
+                                                             MemberId member_id,
+                                                             FrameSource read_frames) {
+  pb::ArchivedMember member;
+  pb::StemPage part_frames;
+  for (Stamp stamp;;) {
+    const Result<pb::StemPage> page = co_await read_frames(stamp);
+    if (!page) co_return page.error();
+    const std::vector<store::StemFrame> frames = store::list_stem_frames(*page);
+    for (const store::StemFrame& frame : frames) {
+      store::append_stem_frame(part_frames, frame);
+      const bool is_last = &frame == &frames.back() && !page->has_more();
+      if (part_frames.segments_size() < kMaxPartFrames && !is_last) continue;
+      const Result<std::string> file =
+          co_await write_member_file(listing, member_id, encode_stem_part(part_frames), "opus");
+      if (!file) co_return file.error();
+      pb::ArchivedMember::Part& part = *member.add_parts();
+      part.set_file(*file);
+      part.mutable_last_position()->set_segment(frame.stamp.segment);
+      part.mutable_last_position()->set_frame_index(frame.stamp.frame_index);
+      part_frames.Clear();
+    }
+    if (!page->has_more()) co_return member;
+    stamp = store::get_next_stamp(*page);
+  }
+}
+
+Future<Status> ArchiveWriter::write_revision(TakeListing& listing, Revision revision) {
+  pb::ArchivedRevision& record = revision.record;
+  record.clear_members();
+  for (const pb::ArchivedMember& member : revision.members)
+    record.add_members()->set_member_id(member.stem().member_id());
+  const auto write_member = [&](size_t index) -> Future<Status> {
+    pb::ArchivedRevision::Member& entry = *record.mutable_members(index);
+    const Result<std::string> file = co_await write_member_file(
+        listing, entry.member_id(), encode_document(revision.members[index]), "json");
+    if (!file) co_return file.error();
+    entry.set_file(*file);
+    co_return Status();
+  };
+  Status status =
+      co_await store::run_concurrently(revision.members.size(), kObjectConcurrency, write_member);
+  if (!status) co_return status;
+  const std::string file = make_revision_file(record.manifest().revision());
+  status = co_await bucket_.put_object_if_absent(make_take_prefix(listing.take_id) + file,
+                                                 encode_document(record));
+  if (status) listing.add_file(file);
+  co_return status;
+}
+
+Future<Result<std::set<IndexEntry>>> ArchiveWriter::find_masked_entries(TakeListing listing) {
+  // A corrupt document must not prevent a removal.
+  const auto is_failure = [](const Status& status) {
+    return !status && !status.has_error(ErrorCode::kDataLoss);
+  };
+  Revision revision;
+  for (const std::string& file : listing.files) {
+    if (!listing.is_masked(file) || !parse_member_file(file) || !file.ends_with(".json")) continue;
+    const Status status =
+        co_await reader_.read_document(listing.take_id, file, revision.members.emplace_back());
+    if (is_failure(status)) co_return status.error();
+  }
+  std::set<IndexEntry> entries;
+  if (revision.members.empty() && !listing.is_deleted) co_return entries;
+  // The start time, which is part of an entry, can differ between revisions.
+  for (const uint32_t number : listing.revisions) {
+    revision.record.Clear();
+    const Status status = co_await reader_.read_document(
+        listing.take_id, make_revision_file(number), revision.record);
+    if (is_failure(status)) co_return status.error();
+    if (status) entries.merge(revision.list_index_entries());
+  }
+  co_return entries;
+}
+
+Future<Status> ArchiveWriter::purge_take(TakeListing listing, std::set<IndexEntry> entries) {
+  Result<std::set<IndexEntry>> found_entries = co_await find_masked_entries(listing);
+  if (!found_entries) co_return found_entries.error();
+  entries.merge(*found_entries);
+  std::vector<std::string> entry_keys;
+  for (const IndexEntry& entry : entries) {
+    const bool is_erased = entry.user_hash != store::kAllUsersHash &&
+                           listing.erased_member_ids.contains(entry.member_id);
+    if (listing.is_deleted || is_erased) entry_keys.push_back(make_index_key(entry));
+  }
+  std::vector<std::string> file_keys;
+  for (const std::string& file : listing.files) {
+    if (listing.is_masked(file)) file_keys.push_back(make_take_prefix(listing.take_id) + file);
+  }
+  // The entries go last, because a repeated erasure finds the files by them.
+  Status status = co_await delete_objects(file_keys);
+  if (status) status = co_await delete_objects(entry_keys);
+  co_return status;
+}
+
+Future<Result<TakeListing>> ArchiveWriter::remove_data(TakeListing removals,
+                                                       std::set<IndexEntry> entries) {
+  const Result<TakeListing> initial_listing = co_await reader_.list_take(removals.take_id);
+  if (!initial_listing) co_return initial_listing;
+  std::vector<std::string> record_files;
+  if (removals.is_deleted) record_files.push_back(kTombstoneFile);
+  for (const MemberId member_id : removals.erased_member_ids)
+    record_files.push_back(make_erasure_file(member_id));
+  std::vector<std::string> record_keys;
+  for (const std::string& file : record_files) {
+    if (!initial_listing->files.contains(file))
+      record_keys.push_back(make_take_prefix(removals.take_id) + file);
+  }
+  Result<TakeListing> listing = initial_listing;
+  if (!record_keys.empty()) {
+    // The purge is repeated later, in case this process dies or a write is delayed.
+    const PurgeEntry purge{to_unix_ms(scheduler_.get_wall_time()), removals.take_id};
+    Status status = co_await bucket_.put_object(make_purge_key(purge), "");
+    if (status) status = co_await put_empty_objects(record_keys);
+    if (!status) co_return status.error();
+    // A writer lists the records after its writes, so one of the two sees the other.
+    listing = co_await reader_.list_take(removals.take_id);
+    if (!listing) co_return listing;
+  }
+  const Status status = co_await purge_take(*listing, entries);
+  if (!status) co_return status.error();
+  co_return initial_listing;
+}
+
+}  // namespace cuckoo::archive

@@ -1,0 +1,46 @@
+#pragma once
+
+#include "archive/archive_reader.h"
+#include "base/frame.h"
+#include "base/scheduler.h"
+
+namespace cuckoo::archive {
+
+/// Writes the bucket. Every call can be repeated, and can run beside any other one.
+class ArchiveWriter {
+ public:
+  ArchiveWriter(Scheduler& scheduler, objects::ObjectStore& bucket)
+      : scheduler_(scheduler), bucket_(bucket), reader_(bucket) {}
+
+  /// Must succeed before anything of the entries' users is read for the archive.
+  Future<Status> write_index_entries(std::set<IndexEntry> entries);
+
+  // These skip the files that `listing` has, and add the others to it. It must outlive the call.
+
+  /// Returns the next page of a stem.
+  using FrameSource = std::function<Future<Result<pb::StemPage>>(Stamp first_stamp)>;
+  /// Returns an entry that has only the stem's parts.
+  Future<Result<pb::ArchivedMember>> write_stem(TakeListing& listing, MemberId member_id,
+                                                FrameSource read_frames);
+  /// Writes the members' documents, and then the revision's. Fails with kConflict if that exists.
+  Future<Status> write_revision(TakeListing& listing, Revision revision);
+
+  /// Writes the tombstone and the erasure records of `removals` that the bucket lacks, and then
+  /// deletes all that any record masks, among `entries` too. Returns the take's files from before.
+  Future<Result<TakeListing>> remove_data(TakeListing removals, std::set<IndexEntry> entries = {});
+
+ private:
+  Future<Result<std::string>> write_member_file(TakeListing& listing, MemberId member_id,
+                                                std::string content, std::string extension);
+  /// Returns the index entries that the masked documents of `listing` reveal.
+  Future<Result<std::set<IndexEntry>>> find_masked_entries(TakeListing listing);
+  Future<Status> purge_take(TakeListing listing, std::set<IndexEntry> entries);
+  Future<Status> put_empty_objects(std::vector<std::string> keys);
+  Future<Status> delete_objects(std::vector<std::string> keys);
+
+  Scheduler& scheduler_;
+  objects::ObjectStore& bucket_;
+  ArchiveReader reader_;
+};
+
+}  // namespace cuckoo::archive

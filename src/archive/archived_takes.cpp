@@ -1,0 +1,220 @@
+#include "archive/archived_takes.h"
+
+#include <fmt/format.h>
+
+#include "archive/stem_part.h"
+#include "cluster/feed_events.h"
+#include "store/replica/completeness.h"
+#include "store/replica/manifest_builder.h"
+#include "store/replica/member_quota.h"
+#include "store/replica/take_description.h"
+
+namespace cuckoo::archive {
+namespace {
+
+constexpr int kListingAttemptCount = 4;
+/// Each revision stores the changed parts of a stem again. A five-minute stem takes 10 uploads.
+constexpr size_t kMaxRevisionsBeforeRefusal = 256;
+
+/// A position that `stored` has keeps its frame. Of two added ones, the one that sorts first
+/// counts.
+pb::StemPage merge_frames(const pb::StemPage& stored, const pb::StemPage& added) {
+  std::vector<store::StemFrame> added_frames = store::list_stem_frames(added);
+  std::ranges::sort(added_frames, {},
+                    [](const auto& frame) { return std::pair(frame.stamp, frame.payload); });
+  std::vector<store::StemFrame> frames;
+  std::ranges::merge(store::list_stem_frames(stored), added_frames, std::back_inserter(frames), {},
+                     &store::StemFrame::stamp, &store::StemFrame::stamp);
+  const auto duplicates = std::ranges::unique(frames, {}, &store::StemFrame::stamp);
+  frames.erase(duplicates.begin(), duplicates.end());
+  pb::StemPage merged;
+  for (const store::StemFrame& frame : frames) store::append_stem_frame(merged, frame);
+  return merged;
+}
+
+/// Does for one member what a seal does. `frames` is the member's whole stem.
+void describe_member(const pb::Manifest& manifest, const pb::Participant& participant,
+                     const pb::StemPage& frames, pb::ArchivedMember& member) {
+  const MemberId member_id = participant.member_id();
+  pb::TakeDescription description = manifest.description();
+  store::merge_participant(description, participant);
+  store::limit_declared_ranges(description);
+  store::ManifestBuilder builder;
+  visit_blocks(member_id, frames, std::bind_front(&store::ManifestBuilder::add_block, &builder));
+  const pb::Manifest rebuilt = builder.build_manifest(description);
+  *member.mutable_stem() = *std::ranges::find(rebuilt.stems(), member_id, &pb::Stem::member_id);
+  *member.mutable_participant() =
+      *std::ranges::find(description.participants(), member_id, &pb::Participant::member_id);
+  store::CompletenessCheck check(*member.mutable_participant(), *member.mutable_stem(),
+                                 builder.get_frame_hash_sum(member_id));
+  visit_blocks(member_id, frames, std::bind_front(&store::CompletenessCheck::add_block, &check));
+  check.write_result(manifest.lost_ranges());
+}
+
+}  // namespace
+
+ArchivedTakes::ArchivedTakes(Environment environment, objects::ObjectStore& bucket,
+                             const ArchiveGuard& guard)
+    : environment_(environment),
+      guard_(guard),
+      reader_(bucket),
+      writer_(environment.scheduler, bucket),
+      revisions_(environment.scheduler, [](const RevisionPointer&) { return 0; }),
+      parts_(environment.scheduler, [](const auto& part) { return part->payloads().size(); }) {}
+
+Future<Result<TakeListing>> ArchivedTakes::list_take(pb::TakeState state) {
+  if (!guard_.get_identity_status()) co_return guard_.get_identity_status().error();
+  const TakeId take_id = store::to_take_id(state.take());
+  Result<TakeListing> listing = co_await reader_.list_take(take_id);
+  if (!listing) co_return listing;
+  if (store::is_moved(state) && listing->revisions.empty() && !listing->is_deleted) {
+    co_return Error{ErrorCode::kDataLoss,
+                    fmt::format("take {} has moved to the archive, which does not have it",
+                                format_take_id(take_id))};
+  }
+  listing->erased_member_ids.insert(state.erased_member_ids().begin(),
+                                    state.erased_member_ids().end());
+  co_return listing;
+}
+
+template <typename T>
+Future<Result<T>> ArchivedTakes::retry_with_listing(
+    pb::TakeState state, std::function<Future<Result<T>>(TakeListing)> attempt) {
+  for (int attempt_count = 1;; ++attempt_count) {
+    const Result<TakeListing> listing = co_await list_take(state);
+    if (!listing) co_return listing.error();
+    if (listing->is_deleted || listing->revisions.empty())
+      co_return store::make_no_take_error(listing->take_id);
+    Result<T> result = co_await attempt(*listing);
+    const bool has_conflict = result.has_error(ErrorCode::kConflict);
+    if (has_conflict && attempt_count == kListingAttemptCount)
+      co_return to_unavailable(result.error());
+    if (attempt_count == kListingAttemptCount ||
+        (!has_conflict && !result.has_error(ErrorCode::kDataLoss)))
+      co_return std::move(result);
+  }
+}
+
+Future<Result<ArchivedTakes::RevisionPointer>> ArchivedTakes::load_revision(TakeListing listing,
+                                                                            uint32_t number) {
+  const uint32_t newest_number = *listing.revisions.rbegin();
+  if (number == store::kNewestRevision) number = newest_number;
+  if (!listing.revisions.contains(number)) {
+    return make_ready_future<Result<RevisionPointer>>(
+        store::make_no_revision_error(listing.take_id, number, newest_number));
+  }
+  const auto read_revision = [](Future<Result<Revision>> read) -> Future<Result<RevisionPointer>> {
+    Result<Revision> revision = co_await read;
+    if (!revision) co_return revision.error();
+    co_return std::make_shared<const Revision>(std::move(*revision));
+  };
+  return revisions_.get_or_render(
+      fmt::format("{} {} {}", format_take_id(listing.take_id), number,
+                  fmt::join(listing.erased_member_ids, ",")),
+      [] { return false; },
+      [&](const auto&) { return read_revision(reader_.read_revision(listing, number)); });
+}
+
+Future<Result<ArchivedTakes::RevisionPointer>> ArchivedTakes::get_revision(pb::TakeState state,
+                                                                           uint32_t number) {
+  return retry_with_listing<RevisionPointer>(std::move(state), [this, number](TakeListing listing) {
+    return load_revision(std::move(listing), number);
+  });
+}
+
+Future<Result<pb::StemPage>> ArchivedTakes::read_frames(TakeId take_id, pb::ArchivedMember member,
+                                                        Stamp first_stamp, int max_frame_count) {
+  using PartPointer = std::shared_ptr<const pb::StemPage>;
+  const auto read_part = [](Future<Result<pb::StemPage>> read) -> Future<Result<PartPointer>> {
+    Result<pb::StemPage> frames = co_await read;
+    if (!frames) co_return frames.error();
+    co_return std::make_shared<const pb::StemPage>(std::move(*frames));
+  };
+  pb::StemPage page;
+  for (const pb::ArchivedMember::Part& part : member.parts()) {
+    if (Stamp{part.last_position().segment(), part.last_position().frame_index()} < first_stamp)
+      continue;
+    page.set_has_more(page.segments_size() == max_frame_count);
+    if (page.has_more()) break;
+    Future<Result<PartPointer>> read = parts_.get_or_render(
+        make_take_prefix(take_id) + part.file(), [] { return false; },
+        [&](const auto&) { return read_part(reader_.read_part(take_id, part.file())); });
+    const Result<PartPointer> frames = co_await read;
+    if (!frames) co_return frames.error();
+    for (const store::StemFrame& frame : store::list_stem_frames(**frames)) {
+      if (frame.stamp < first_stamp) continue;
+      page.set_has_more(page.segments_size() == max_frame_count);
+      if (page.has_more()) co_return page;
+      store::append_stem_frame(page, frame);
+    }
+  }
+  co_return page;
+}
+
+Future<Result<pb::StemPage>> ArchivedTakes::read_stem(pb::TakeState state,
+                                                      pb::ReadStemRequest request) {
+  const auto attempt = [&](TakeListing listing) -> Future<Result<pb::StemPage>> {
+    const Result<RevisionPointer> revision = co_await load_revision(listing, request.revision());
+    if (!revision) co_return revision.error();
+    const pb::ArchivedMember* member = (*revision)->find_member(request.member_id());
+    if (member == nullptr)
+      co_return store::make_no_stem_error(listing.take_id, request.member_id());
+    const Stamp first_stamp{request.first_segment(), request.first_frame_index()};
+    const int max_frame_count = std::clamp(request.max_frame_count(), 1U, store::kMaxFramesPerPage);
+    co_return co_await read_frames(listing.take_id, *member, first_stamp, max_frame_count);
+  };
+  co_return co_await retry_with_listing<pb::StemPage>(state, attempt);
+}
+
+Future<Status> ArchivedTakes::revise_take(TakeListing listing, pb::Participant participant,
+                                          pb::StemPage frames) {
+  const TakeId take_id = listing.take_id;
+  const MemberId member_id = participant.member_id();
+  const Result<RevisionPointer> base = co_await load_revision(listing, store::kNewestRevision);
+  if (!base) co_return base.error();
+  const pb::ArchivedMember* base_member = (*base)->find_member(member_id);
+  // An erasure could miss a new member, whose index entry it has not seen.
+  if (base_member == nullptr) co_return store::make_erased_member_error(take_id, member_id);
+  const Result<pb::StemPage> stored = co_await read_frames(take_id, *base_member, {}, INT_MAX);
+  if (!stored) co_return stored.error();
+  frames = merge_frames(*stored, frames);
+
+  Revision revision = **base;
+  pb::ArchivedMember& member = revision.members[base_member - (*base)->members.data()];
+  describe_member((*base)->build_manifest(), participant, frames, member);
+  if (member.SerializeAsString() == base_member->SerializeAsString()) co_return Status();
+  if (listing.revisions.size() >= kMaxRevisionsBeforeRefusal) {
+    co_return Error{ErrorCode::kRateLimited,
+                    fmt::format("an archived take accepts uploads until it has {} revisions",
+                                kMaxRevisionsBeforeRefusal)};
+  }
+  const ArchiveWriter::FrameSource get_frames = [&](Stamp) {
+    return make_ready_future<Result<pb::StemPage>>(std::move(frames));
+  };
+  const Result<pb::ArchivedMember> stem =
+      co_await writer_.write_stem(listing, member_id, get_frames);
+  if (!stem) co_return stem.error();
+  *member.mutable_parts() = stem->parts();
+  const uint32_t number = revision.record.manifest().revision() + 1;
+  revision.record.mutable_manifest()->set_revision(number);
+  // No replica has these frames, so they are read back before the client may drop them.
+  Status status = co_await reader_.verify_stem(take_id, member);
+  if (status) status = co_await writer_.write_revision(listing, revision);
+  const TakeListing no_removals{take_id};
+  std::ignore = co_await writer_.remove_data(no_removals);
+  if (!status) co_return status;
+  cluster::Transaction event;
+  cluster::add_revision_batch(take_id, number, environment_.random() >> 1, event);
+  // The frames are saved, so a failure of etcd does not fail the upload.
+  std::ignore = environment_.key_value_store.commit(event);
+  co_return status;
+}
+
+Future<Status> ArchivedTakes::add_to_take(pb::TakeState state, pb::Participant participant,
+                                          pb::StemPage frames) {
+  return retry_with_listing<Unit>(std::move(state), [=, this](TakeListing listing) {
+    return revise_take(std::move(listing), participant, frames);
+  });
+}
+
+}  // namespace cuckoo::archive

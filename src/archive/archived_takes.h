@@ -1,0 +1,45 @@
+#pragma once
+
+#include "archive/archive_guard.h"
+#include "archive/archive_writer.h"
+#include "coordinator/downloads/render_cache.h"
+#include "store/client/store_client.h"
+#include "store/client/take_state.h"
+
+namespace cuckoo::archive {
+
+/// Serves the takes that only the archive has, with StoreClient's results. Each call lists the
+/// take's tombstones first. `state` is what the stores know of the take, which can be nothing.
+class ArchivedTakes {
+ public:
+  using RevisionPointer = std::shared_ptr<const Revision>;
+
+  ArchivedTakes(Environment environment, objects::ObjectStore& bucket, const ArchiveGuard& guard);
+
+  /// Includes the erasures of `state`. Fails with kDataLoss if a moved take is missing.
+  Future<Result<TakeListing>> list_take(pb::TakeState state);
+  Future<Result<RevisionPointer>> get_revision(pb::TakeState state, uint32_t number);
+  Future<Result<pb::StemPage>> read_stem(pb::TakeState state, pb::ReadStemRequest request);
+  /// Writes the next revision, unless the addition changes nothing.
+  Future<Status> add_to_take(pb::TakeState state, pb::Participant participant, pb::StemPage frames);
+
+ private:
+  /// Repeats `attempt` after kDataLoss, which a concurrent removal or a corrupt transfer can cause,
+  /// and after kConflict.
+  template <typename T>
+  Future<Result<T>> retry_with_listing(pb::TakeState state,
+                                       std::function<Future<Result<T>>(TakeListing)> attempt);
+  Future<Result<RevisionPointer>> load_revision(TakeListing listing, uint32_t number);
+  Future<Result<pb::StemPage>> read_frames(TakeId take_id, pb::ArchivedMember member,
+                                           Stamp first_stamp, int max_frame_count);
+  Future<Status> revise_take(TakeListing listing, pb::Participant participant, pb::StemPage frames);
+
+  Environment environment_;
+  const ArchiveGuard& guard_;
+  ArchiveReader reader_;
+  ArchiveWriter writer_;
+  coordinator::RenderCache<RevisionPointer> revisions_;
+  coordinator::RenderCache<std::shared_ptr<const pb::StemPage>> parts_;
+};
+
+}  // namespace cuckoo::archive

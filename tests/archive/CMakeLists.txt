@@ -1,0 +1,1 @@
+cuckoo_add_module(archive_cluster DEPENDS cuckoo_archive cuckoo_store_cluster)

@@ -1,0 +1,164 @@
+#include "tests/archive/archive_cluster.h"
+
+#include <fmt/core.h>
+
+#include "store/client/take_catalog.h"
+
+namespace cuckoo::archive {
+namespace {
+
+pb::NodeRecord make_node_record(const std::string& id, pb::NodeRole role) {
+  pb::NodeRecord record;
+  record.set_id(id);
+  record.set_role(role);
+  record.set_rpc_address(id);
+  return record;
+}
+
+template <typename Message>
+std::string describe_result(const Result<Message>& result) {
+  if (result) return result->ShortDebugString() + "\n";
+  return fmt::format("error {}: {}\n", static_cast<int>(result.error().code),
+                     result.error().message);
+}
+
+}  // namespace
+
+ArchiveCluster::Coordinator::Coordinator(ArchiveCluster& cluster, const std::string& id,
+                                         pb::NodeRole role, ArchiveOptions options)
+    : node(cluster.simulation, id),
+      directory(node.get_environment(), make_node_record(id, role)),
+      bucket(cluster.bucket, node.process),
+      stores(store::create_store_client(node.get_environment())),
+      client(create_archiving_client(node.get_environment(), directory, *stores, bucket, options)) {
+  node.process.jump_wall_clock(cluster.clock_offset_);
+}
+
+ArchiveCluster::ArchiveCluster(uint64_t seed, store::StoreOptions options,
+                               std::map<std::string, std::string> objects, size_t store_count)
+    : StoreCluster(store_count, seed, options) {
+  bucket.objects = std::move(objects);
+  // Only a coordinator has a share of the placement groups.
+  reader_.emplace(*this, "reader", pb::NODE_ROLE_UNSPECIFIED, ArchiveOptions());
+  plain_client = exchange_client(std::move(reader_->client));
+  run_for(100ms);
+}
+
+ArchiveCluster::~ArchiveCluster() {
+  simulation.world.kill_all();
+  exchange_client(nullptr);
+}
+
+void ArchiveCluster::start_coordinator(size_t index, ArchiveOptions options) {
+  coordinators.at(index).emplace(*this, fmt::format("coordinator-{}", index),
+                                 pb::NODE_ROLE_COORDINATOR, options);
+}
+
+void ArchiveCluster::start_coordinators(ArchiveOptions options) {
+  for (size_t index = 0; index < coordinators.size(); ++index) start_coordinator(index, options);
+}
+
+void ArchiveCluster::advance_coordinator_clocks(Duration step) {
+  clock_offset_ += step;
+  for (auto& coordinator : coordinators) {
+    if (coordinator) coordinator->node.process.jump_wall_clock(step);
+  }
+}
+
+TakeId ArchiveCluster::record_take(uint32_t frame_count, bool is_complete,
+                                   std::optional<TakeId> take_id) {
+  if (!take_id) take_id = draw_take_id();
+  // A mixer holds only a minute of unsaved frames.
+  for (uint32_t first_index = 0; first_index < frame_count; first_index += 2000) {
+    append_range(*take_id, first_index, std::min(frame_count, first_index + 2000));
+    const store::FrameId last_frame{*take_id, 2, take_id->number,
+                                    std::min(frame_count, first_index + 2000) - 1};
+    CUCKOO_CHECK(
+        simulation.world.run_until([&] { return saved_frames.contains(last_frame); }, 10min));
+  }
+  pb::TakeDescription description = store::make_description(*take_id, frame_count + 100);
+  description.mutable_song()->set_id("song \"é\"");
+  for (pb::Participant& participant : *description.mutable_participants())
+    participant.set_is_complete(is_complete);
+  wait_for(start_seal(description));
+  return *take_id;
+}
+
+pb::TakeState ArchiveCluster::read_state(TakeId take_id) {
+  const auto current = wait_for(get_client().get_catalog().read_state(take_id));
+  return current ? current->state : pb::TakeState();
+}
+
+bool ArchiveCluster::is_moved(TakeId take_id) { return store::is_moved(read_state(take_id)); }
+
+testing::AssertionResult ArchiveCluster::wait_until_moved(const std::vector<TakeId>& take_ids,
+                                                          Duration timeout) {
+  const Time deadline = simulation.world.get_true_time() + timeout;
+  for (const TakeId take_id : take_ids) {
+    for (; !read_state(take_id).is_deleted(); run_for(500ms)) {
+      if (simulation.world.get_true_time() < deadline) continue;
+      return testing::AssertionFailure() << "not moved: " << read_state(take_id).DebugString();
+    }
+  }
+  return testing::AssertionSuccess();
+}
+
+std::unique_ptr<ArchiveCluster> ArchiveCluster::restore_cluster() {
+  auto restored = std::make_unique<ArchiveCluster>(2, store::StoreOptions(), bucket.objects);
+  restored->appended_frames = appended_frames;
+  restored->saved_frames = saved_frames;
+  return restored;
+}
+
+Result<VerificationReport> ArchiveCluster::verify_bucket(bool purges) {
+  const auto ignore = [](const auto&...) {};
+  return wait_for(verify_archive(reader_->node.process, reader_->bucket, {purges, ignore, ignore}));
+}
+
+std::vector<std::string> ArchiveCluster::find_objects(std::string_view text) const {
+  std::vector<std::string> keys;
+  for (const auto& [key, content] : bucket.objects) {
+    if (key.find(text) != std::string::npos || content.find(text) != std::string::npos)
+      keys.push_back(key);
+  }
+  return keys;
+}
+
+std::string ArchiveCluster::describe_answers(const std::vector<TakeId>& take_ids) {
+  store::StoreClient& client = get_client();
+  std::string text;
+  const auto describe_list = [&](const auto& list_page) {
+    std::string page_token;
+    do {
+      const Result<store::TakePage> page = wait_for(list_page(page_token));
+      if (!page) return void(text += page.error().message);
+      for (const pb::Manifest& manifest : page->manifests)
+        text += "listed " + manifest.ShortDebugString() + "\n";
+      page_token = page->next_page_token;
+    } while (!page_token.empty());
+  };
+  for (const TakeId take_id : take_ids) {
+    for (uint32_t revision = 0; revision <= 4; ++revision) {
+      text += describe_result(wait_for(client.get_manifest(take_id, revision)));
+      for (const MemberId member_id : {1, 2, 3}) {
+        for (const uint32_t first_index : {0, 13, 14'993, 14'995, 15'000, 99'999}) {
+          const Stamp stamp{take_id.number, first_index};
+          text +=
+              describe_result(wait_for(client.read_stem(take_id, member_id, stamp, 7, revision)));
+        }
+      }
+    }
+    text += fmt::format(
+        "deleted: {}, open: {}, sealed: {}\n", *wait_for(client.is_take_deleted(take_id)),
+        *wait_for(client.is_take_open(take_id)), *wait_for(client.get_sealed_unix_ms(take_id)));
+    describe_list([&](auto token) { return client.list_room_takes(take_id.room_id, token, 1); });
+  }
+  for (const size_t limit : {1, 2, 100}) {
+    describe_list([&](auto token) { return client.list_all_takes(token, limit); });
+    for (const char* user_id : {"user-1", "user-2", "user-3"})
+      describe_list([&](auto token) { return client.list_user_takes(user_id, token, limit); });
+  }
+  return text;
+}
+
+}  // namespace cuckoo::archive

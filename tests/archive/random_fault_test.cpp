@@ -1,0 +1,168 @@
+#include <fmt/core.h>
+
+#include "archive/layout.h"
+#include "store/client/take_state.h"
+#include "tests/archive/archive_cluster.h"
+
+namespace cuckoo::archive {
+namespace {
+
+/// Records, uploads, deletes, erases and reads while the bucket, the coordinators and one store
+/// fail. Only user-2 is erased, and only user-1 uploads.
+class ArchiveFaultRun {
+ public:
+  explicit ArchiveFaultRun(uint64_t seed)
+      : cluster_(seed, {.absent_timeout = 5s, .scrub_interval = 10s}, {}, 3 + seed % 2),
+        options_{.is_durable = true, .keep_duration = seed % 3 * 2s},
+        target_index_(draw_index(3)) {
+    cluster_.start_coordinators(options_);
+  }
+
+  void run_rounds() {
+    for (int round = 0; round < 40 && !testing::Test::HasFailure(); ++round) {
+      if (draw_index(2) == 0) inject_fault();
+      run_operation();
+      // Short delays hit the steps of a move, which begin once a second.
+      cluster_.run_for(Duration(draw_index((draw_index(2) == 0 ? 50ms : 2000ms) / 1ns)));
+      for (Take& take : takes_) {
+        if (draw_index(3) == 0) check_read(cluster_, take);
+      }
+    }
+    if (!testing::Test::HasFailure()) check_outcome();
+  }
+
+ private:
+  /// kStarted: the call failed, so either outcome is right until a read shows the removal.
+  enum class Removal { kNone, kStarted, kObserved, kAcknowledged };
+
+  struct Take {
+    TakeId id;
+    Removal deletion = Removal::kNone;
+    Removal erasure = Removal::kNone;
+    uint32_t next_frame_index = 20;
+    /// Member 1's stem, by revision.
+    std::map<uint32_t, std::string> stem_hashes;
+  };
+
+  size_t draw_index(size_t count) { return cluster_.get_random().draw_index(count); }
+
+  void inject_fault() {
+    simulator::Bucket::Faults& faults = cluster_.bucket.faults;
+    auto& coordinator = cluster_.coordinators[draw_index(2)];
+    harness::SimulatedDisk& disk = cluster_.stores[target_index_].disk;
+    switch (draw_index(12)) {
+      case 0:
+        faults = {.failure_probability = 0.1, .lost_reply_probability = 0.1};
+        return;
+      case 1:
+        faults = {.delay_probability = 0.1, .max_delay = 40s};
+        return;
+      case 2:
+        faults = {.delay_probability = 1, .max_delay = 300ms, .corruption_probability = 0.05};
+        return;
+      case 3:
+        faults.is_down = true;
+        return cluster_.advance_coordinator_clocks(24h);
+      case 4:
+        return cluster_.start_coordinator(draw_index(2), options_);
+      case 5:
+        return coordinator->node.process.stall_for(Duration(draw_index(20s / 1ns)));
+      case 6:
+        return cluster_.start_store(target_index_);
+      case 7:
+        return disk.restore_image(std::exchange(old_image_, disk.copy_image()));
+      case 8:
+        return cluster_.stores[target_index_].node->process.stall_for(
+            Duration(draw_index(10s / 1ns)));
+      default:
+        faults = {};
+    }
+  }
+
+  void run_operation() {
+    const size_t choice = draw_index(12);
+    if (takes_.empty() || (choice < 4 && takes_.size() < 8))
+      return takes_.push_back({cluster_.record_take(20, draw_index(4) != 0)});
+    Take& take = takes_[draw_index(takes_.size())];
+    const auto record_removal = [](Removal& removal, bool is_acknowledged) {
+      removal = std::max(removal, is_acknowledged ? Removal::kAcknowledged : Removal::kStarted);
+    };
+    if (choice == 10) {
+      const Status status = cluster_.wait_for(cluster_.get_client().delete_take(take.id));
+      EXPECT_FALSE(status.has_error(ErrorCode::kNotFound));
+      record_removal(take.deletion, static_cast<bool>(status));
+    } else if (choice == 11) {
+      const auto erasure = cluster_.wait_for(cluster_.get_client().erase_user("user-2"));
+      for (Take& entry : takes_) record_removal(entry.erasure, static_cast<bool>(erasure));
+    } else {
+      take.next_frame_index += 2;
+      const Status status =
+          cluster_.upload_range(take.id, take.next_frame_index - 2, take.next_frame_index);
+      EXPECT_FALSE(status.has_error(ErrorCode::kPermissionDenied));
+      EXPECT_FALSE(status.has_error(ErrorCode::kNotFound) && take.deletion == Removal::kNone);
+      EXPECT_FALSE(status && take.deletion >= Removal::kObserved);
+    }
+  }
+
+  static void check_removal(Removal& removal, bool is_removed) {
+    ASSERT_NE(removal, is_removed ? Removal::kNone : Removal::kObserved);
+    ASSERT_TRUE(is_removed || removal != Removal::kAcknowledged);
+    if (is_removed) removal = std::max(removal, Removal::kObserved);
+  }
+
+  static void check_read(ArchiveCluster& cluster, Take& take) {
+    SCOPED_TRACE(format_take_id(take.id));
+    const auto manifest = cluster.wait_for(cluster.get_client().get_manifest(take.id));
+    if (!manifest && !manifest.has_error(ErrorCode::kNotFound)) return;
+    check_removal(take.deletion, !manifest);
+    if (!manifest) return;
+    check_removal(take.erasure, manifest->stems_size() == 1);
+    const std::string& hash = manifest->stems(0).sha256();
+    EXPECT_EQ(take.stem_hashes.try_emplace(manifest->revision(), hash).first->second, hash);
+    EXPECT_EQ(take.stem_hashes.rbegin()->first, manifest->revision());
+  }
+
+  void check_outcome() {
+    cluster_.bucket.faults = {};
+    // Outlasts the delayed writes. A restart forgets the delays of the retries.
+    cluster_.run_for(40s);
+    cluster_.advance_coordinator_clocks(9 * 24h);
+    cluster_.start_coordinators(options_);
+    std::vector<TakeId> take_ids;
+    std::ranges::transform(takes_, std::back_inserter(take_ids), &Take::id);
+    ASSERT_TRUE(cluster_.wait_until_moved(take_ids, 5min));
+    cluster_.run_for(65s);
+    for (Take& take : takes_) check_read(cluster_, take);
+    std::erase_if(cluster_.saved_frames, [&](const auto& entry) {
+      const Take& take = *std::ranges::find(takes_, entry.first.take_id, &Take::id);
+      return entry.first.member_id == 2 && take.erasure >= Removal::kObserved;
+    });
+    const std::unique_ptr<ArchiveCluster> restored = cluster_.restore_cluster();
+    for (ArchiveCluster* cluster : {&cluster_, restored.get()}) {
+      size_t kept_count = 0;
+      for (Take& take : takes_) {
+        check_read(*cluster, take);
+        if (take.deletion >= Removal::kObserved) continue;
+        ++kept_count;
+        ASSERT_TRUE(cluster->verify_take(take.id));
+      }
+      const auto page = cluster->wait_for(cluster->get_client().list_user_takes("user-1", "", 100));
+      EXPECT_EQ(page->manifests.size(), kept_count);
+    }
+    EXPECT_TRUE(cluster_.count_copies().empty());
+    EXPECT_EQ(cluster_.verify_bucket()->damaged_take_count, 0);
+  }
+
+  ArchiveCluster cluster_;
+  const ArchiveOptions options_;
+  const size_t target_index_;
+  harness::SimulatedDisk::Image old_image_;
+  std::vector<Take> takes_;
+};
+
+TEST(SlowArchiveFaults, LoseNothingAndBringNothingBack) {
+  store::run_seeds("1-12", [](uint64_t seed) { ArchiveFaultRun(seed).run_rounds(); });
+}
+
+}  // namespace
+}  // namespace cuckoo::archive

@@ -1,0 +1,217 @@
+#include <gmock/gmock.h>
+
+#include "archive/layout.h"
+#include "store/client/take_catalog.h"
+#include "tests/archive/archive_cluster.h"
+
+namespace cuckoo::archive {
+namespace {
+
+/// The objects that name or record member 2 of `take_id`, who is user-2.
+std::vector<std::string> find_second_user(const ArchiveCluster& cluster, TakeId take_id) {
+  std::vector<std::string> keys;
+  for (const std::string& text :
+       {std::string("user-2"), std::string("name-2"), format_hex(store::hash_user_id("user-2")),
+        store::make_payload({take_id, 2, 1, 0})})
+    std::ranges::move(cluster.find_objects(text), std::back_inserter(keys));
+  return keys;
+}
+
+/// Deletes the take, or erases user-2.
+Status remove_second_user(ArchiveCluster& cluster, TakeId take_id, bool deletes_take) {
+  if (deletes_take) return cluster.wait_for(cluster.get_client().delete_take(take_id));
+  const auto erasure = cluster.wait_for(cluster.get_client().erase_user("user-2"));
+  return erasure ? Status() : erasure.error();
+}
+
+testing::AssertionResult is_second_user_unreadable(ArchiveCluster& cluster, TakeId take_id) {
+  store::StoreClient& client = cluster.get_client();
+  const auto manifest = cluster.wait_for(client.get_manifest(take_id));
+  return testing::AssertionResult(
+      (manifest ? manifest->stems_size() == 1 : manifest.has_error(ErrorCode::kNotFound)) &&
+      cluster.wait_for(client.read_stem(take_id, 2, {})).has_error(ErrorCode::kNotFound) &&
+      cluster.wait_for(client.list_user_takes("user-2", "", 9))->manifests.empty());
+}
+
+/// The parameter selects a deletion instead of an erasure.
+class ArchiveRemoval : public testing::TestWithParam<bool> {};
+INSTANTIATE_TEST_SUITE_P(, ArchiveRemoval, testing::Bool());
+
+TEST_P(ArchiveRemoval, OutlastsDelayedWritesAndARestore) {
+  ArchiveCluster cluster;
+  const TakeId take_id = cluster.record_take();
+  cluster.start_coordinators();
+  ASSERT_TRUE(cluster.wait_until_moved({take_id}));
+  ASSERT_TRUE(cluster.verify_take(take_id));
+  auto delayed_objects = cluster.bucket.objects;
+  ASSERT_TRUE(remove_second_user(cluster, take_id, GetParam()));
+  EXPECT_THAT(find_second_user(cluster, take_id), testing::IsEmpty());
+  EXPECT_TRUE(is_second_user_unreadable(cluster, take_id));
+  EXPECT_TRUE(remove_second_user(cluster, take_id, GetParam()));
+  store::TakeAddition addition{take_id, store::make_description(take_id, 0).participants(1)};
+  EXPECT_TRUE(cluster.wait_for(cluster.get_client().add_to_take(addition))
+                  .has_error(GetParam() ? ErrorCode::kNotFound : ErrorCode::kPermissionDenied));
+
+  cluster.bucket.objects.merge(delayed_objects);
+  EXPECT_TRUE(is_second_user_unreadable(cluster, take_id));
+  const std::unique_ptr<ArchiveCluster> restored = cluster.restore_cluster();
+  EXPECT_TRUE(is_second_user_unreadable(*restored, take_id));
+  EXPECT_EQ(restored->verify_bucket()->unpurged_take_count, 1);
+  ASSERT_TRUE(restored->verify_bucket(true));
+  EXPECT_THAT(find_second_user(*restored, take_id), testing::IsEmpty());
+
+  cluster.advance_coordinator_clocks(1h);
+  cluster.run_for(70s);
+  EXPECT_THAT(find_second_user(cluster, take_id), testing::IsEmpty());
+  EXPECT_THAT(cluster.find_objects(kPurgesPrefix), testing::IsEmpty());
+  EXPECT_EQ(cluster.find_objects("/tombstone").size(), 1);
+  EXPECT_EQ(cluster.verify_bucket()->intact_take_count, GetParam() ? 0 : 1);
+}
+
+TEST_P(ArchiveRemoval, WinsAtEachStepOfTheMove) {
+  for (int pause_count = 1;; ++pause_count) {
+    SCOPED_TRACE(pause_count);
+    ArchiveCluster cluster;
+    const TakeId take_id = cluster.record_take();
+    int request_count = 0;
+    cluster.bucket.request_hook = [&](const auto& request) {
+      request_count += request.key.size() > kIdentityKey.size() ? 1 : 0;
+      return Status();
+    };
+    cluster.start_coordinators();
+    const bool is_paused =
+        cluster.simulation.world.run_until([&] { return request_count >= pause_count; }, 10s);
+    for (auto& coordinator : cluster.coordinators) coordinator->node.process.pause();
+    ASSERT_TRUE(remove_second_user(cluster, take_id, GetParam()));
+    // The cluster can be lost after any later write.
+    std::vector<std::map<std::string, std::string>> snapshots;
+    cluster.bucket.request_hook = [&](const auto& request) {
+      if (request.key.find("revision-") != std::string::npos && !request.content.empty())
+        snapshots.emplace_back(cluster.bucket.objects)[request.key] = request.content;
+      return Status();
+    };
+    for (auto& coordinator : cluster.coordinators) coordinator->node.process.resume();
+    ASSERT_TRUE(cluster.wait_until_moved({take_id}));
+    cluster.run_for(3s);
+    ASSERT_TRUE(is_second_user_unreadable(cluster, take_id));
+    ASSERT_THAT(find_second_user(cluster, take_id), testing::IsEmpty());
+    for (const auto& objects : snapshots) {
+      ArchiveCluster restored(2, {}, objects);
+      ASSERT_TRUE(is_second_user_unreadable(restored, take_id));
+    }
+    if (!is_paused) break;
+  }
+}
+
+TEST_P(ArchiveRemoval, IsNotReportedUntilTheArchiveHasItAndGetsThereByItself) {
+  ArchiveCluster cluster;
+  const TakeId take_id = cluster.record_take();
+  cluster.start_coordinators({});
+  cluster.run_for(5s);
+  cluster.bucket.faults.is_down = true;
+  EXPECT_TRUE(
+      remove_second_user(cluster, take_id, GetParam()).has_error(ErrorCode::kUnknownOutcome));
+  cluster.run_for(10s);
+  cluster.bucket.faults.is_down = false;
+  cluster.run_for(30s);
+  EXPECT_THAT(find_second_user(cluster, take_id), testing::IsEmpty());
+  EXPECT_TRUE(is_second_user_unreadable(*cluster.restore_cluster(), take_id));
+}
+
+TEST_P(ArchiveRemoval, ReachesThreeOldDisksWhenTheArchiverSeesThem) {
+  ArchiveCluster cluster(1, {.accepts_data_loss = true});
+  const TakeId take_id = cluster.record_take();
+  cluster.run_for(2s);
+  std::vector<harness::SimulatedDisk::Image> images(3);
+  for (size_t index = 0; index < 3; ++index)
+    images[index] = cluster.stores[index].disk.copy_image();
+  cluster.start_coordinators();
+  ASSERT_TRUE(cluster.wait_until_moved({take_id}));
+  ASSERT_TRUE(remove_second_user(cluster, take_id, GetParam()));
+  for (size_t index = 0; index < 3; ++index) cluster.kill_store(index);
+  for (size_t index = 0; index < 3; ++index) {
+    cluster.stores[index].disk.restore_image(images[index]);
+    cluster.start_store(index);
+  }
+  cluster.run_for(1min);
+  EXPECT_TRUE(is_second_user_unreadable(cluster, take_id));
+  EXPECT_THAT(find_second_user(cluster, take_id), testing::IsEmpty());
+  EXPECT_THAT(cluster.count_copies(), testing::IsEmpty());
+}
+
+TEST(ArchiveErasure, IsNotUndoneByACopyFromAReplicaThatMissedIt) {
+  for (const std::string stale_id : {"store-0", "store-1", "store-2"}) {
+    ArchiveCluster cluster;
+    const TakeId take_id = cluster.record_take();
+    bool has_read_state = false;
+    cluster.bucket.request_hook = [&](const auto& request) {
+      has_read_state |= request.key.starts_with(kTakesPrefix);
+      return Status();
+    };
+    cluster.start_coordinator(0, {});
+    ASSERT_TRUE(cluster.simulation.world.run_until([&] { return has_read_state; }));
+    cluster.coordinators[0]->node.process.pause();
+    simulator::Network::HostSet other_ids{"store-0", "store-1", "store-2", "reader"};
+    other_ids.erase(stale_id);
+    cluster.simulation.network.add_partition(other_ids, {stale_id});
+    ASSERT_TRUE(remove_second_user(cluster, take_id, false));
+    cluster.bucket.request_hook = [](const auto& request) {
+      EXPECT_THAT(request.key, testing::Not(testing::HasSubstr("/member-2-")));
+      return Status();
+    };
+    cluster.coordinators[0]->node.process.resume();
+    cluster.run_for(3s);
+    EXPECT_EQ(cluster.find_objects("/revision-").size(), 1);
+  }
+}
+
+TEST(ArchiveErasure, IsNotUndoneByADelayedMove) {
+  ArchiveCluster cluster;
+  const TakeId take_id = cluster.record_take();
+  cluster.start_coordinator(0, {});
+  cluster.run_for(5s);
+  cluster.coordinators[0].reset();
+  ASSERT_TRUE(cluster.wait_for(cluster.plain_client->erase_user("user-2")));
+  auto marker = store::make_take_message<pb::TakeState>(take_id);
+  marker.set_is_deleted(true);
+  marker.mutable_archive()->set_is_moved(true);
+  ASSERT_TRUE(cluster.wait_for(cluster.get_client().get_catalog().write_state(marker)));
+  EXPECT_TRUE(is_second_user_unreadable(cluster, take_id));
+  cluster.start_coordinators();
+  cluster.run_for(5s);
+  EXPECT_THAT(find_second_user(cluster, take_id), testing::IsEmpty());
+}
+
+TEST(ArchiveErasure, CountsEachTakeOnceWhereverItIs) {
+  ArchiveCluster cluster;
+  cluster.start_coordinators();
+  ASSERT_TRUE(cluster.wait_until_moved({cluster.record_take()}));
+  cluster.record_take(20, false);
+  cluster.run_for(5s);
+  cluster.record_take(20, false);
+  for (const size_t expected_count : {3, 0}) {
+    EXPECT_EQ(cluster.wait_for(cluster.get_client().erase_user("user-2"))->erased_take_count,
+              expected_count);
+  }
+  EXPECT_EQ(
+      cluster.wait_for(cluster.get_client().list_user_takes("user-1", "", 9))->manifests.size(), 3);
+}
+
+TEST(ArchiveRetention, DeletesMovedTakesOnceTwoStoresAgree) {
+  ArchiveCluster cluster(1, {.retention = 24h});
+  const TakeId take_id = cluster.record_take();
+  cluster.start_coordinators();
+  ASSERT_TRUE(cluster.wait_until_moved({take_id}));
+  cluster.advance_coordinator_clocks(48h);
+  cluster.stores[0].node->process.jump_wall_clock(48h);
+  cluster.run_for(70s);
+  EXPECT_TRUE(cluster.verify_take(take_id));
+  cluster.stores[1].node->process.jump_wall_clock(48h);
+  cluster.run_for(70s);
+  EXPECT_TRUE(*cluster.wait_for(cluster.get_client().is_take_deleted(take_id)));
+  EXPECT_THAT(cluster.find_objects("member-"), testing::IsEmpty());
+  EXPECT_THAT(cluster.find_objects("archive/times/"), testing::IsEmpty());
+}
+
+}  // namespace
+}  // namespace cuckoo::archive

@@ -1,0 +1,180 @@
+"""The archive on a real S3 server. tests/archive has the faults at each step."""
+
+import base64
+import hashlib
+import json
+import re
+import shutil
+import struct
+import tarfile
+from pathlib import Path
+
+import pytest
+
+from support.api import UploadingSinger, count_frames
+from support.cluster import CLIENT_PORT, get_url
+from support.minio import Minio
+from support.polling import wait_until
+
+FIXTURE_PATH = Path(__file__).parents[1] / "python/fixtures/cluster-3f11dee7.tar.xz"
+STORE_IDS = ["store-0", "store-1", "store-2"]
+
+
+@pytest.fixture
+def minio(sandbox):
+    return Minio(sandbox)
+
+
+def read_metric(cluster, name):
+    return cluster.read_metric("coordinator-0", f"cuckoo_archive_{name}")
+
+
+def restart_coordinator(cluster, settings):
+    cluster.settings["coordinator"] = settings
+    cluster.restart_node("coordinator-0")
+    cluster.wait_for_nodes()
+
+
+def read_answers(cluster, take_ids):
+    paths = [f"/v1/rooms/{take_ids[0].split('-')[0]}/takes"]
+    for take_id in take_ids:
+        paths += [f"/v1/takes/{take_id}{suffix}"
+                  for suffix in ("", "?revision=1", "/frames", "/mix?format=opus")]
+    return {path: cluster.api.call("GET", path) for path in paths}
+
+
+def replace_cluster(cluster):
+    """Starts an empty cluster with the same secrets and settings."""
+    for node_id in cluster.list_nodes():
+        cluster.stop_node(node_id)
+        shutil.rmtree(cluster.get_data_directory(node_id), ignore_errors=True)
+    cluster.start(mixer_count=0)
+
+
+def run_verification(cluster):
+    return cluster.sandbox.run_command(
+        "cuckoo", "archive", "verify", "--config", cluster.get_config_path("coordinator-0"))
+
+
+def hash_ogg_stem(content):
+    """Computes a stem's hash from one part as docs/archive.md describes it."""
+    packets, offset = [b""], 0
+    while offset < len(content):
+        sizes = content[offset + 27:offset + 27 + content[offset + 26]]
+        offset += 27 + len(sizes)
+        for size in sizes:
+            packets[-1] += content[offset:offset + size]
+            offset += size
+            packets += [b""] * (size < 255)
+    runs = re.findall(rb"(\d+):(\d+)\+(\d+);", packets[1].split(b"CUCKOO_POSITIONS=")[1])
+    stamps = [(int(segment), int(first) + index)
+              for segment, first, count in runs for index in range(int(count))]
+    return hashlib.sha256(b"".join(struct.pack(">IIH", *stamp, len(packet)) + packet
+                                   for stamp, packet in zip(stamps, packets[2:]))).hexdigest()
+
+
+def test_take_moves_accepts_an_upload_and_is_restored(sandbox, new_cluster, minio):
+    new_cluster.settings["coordinator"] = minio.get_settings()
+    cluster = new_cluster.start()
+    room = cluster.create_room()
+    singers = [UploadingSinger(room, user_id) for user_id in ("ann", "bob")]
+    room.start_take()
+    for singer in singers:
+        singer.upload_frames(25)
+        singer.declare_frames()
+    room.wait_for_position(60)
+    for singer in singers:
+        singer.leave_room()
+    room.send_command("stop")
+    room.wait_for_take(is_complete=True)
+    wait_until(lambda: read_metric(cluster, "moved_takes_total") > 0, "the move")
+    singers[0].upload_frames(25)
+    assert cluster.api.call("DELETE", "/v1/users/bob")["erased_take_count"] == 1
+    take = room.wait_for_take()
+    assert (take["revision"], count_frames(take)) == (2, 50)
+    (entry,) = cluster.api.call("GET", "/v1/takes")["takes"]
+    assert [singer["user_id"] for singer in entry["singers"]] == ["ann"]
+    assert entry["frame_count"] == take["frame_count"]
+
+    prefix = f"/archive/takes/{room.id}/{room.take_number:010}/"
+    revision = json.loads(minio.send_request("GET", prefix + "revision-0000000002.json"))
+    member_key = prefix + revision["content"]["members"][0]["file"]
+    member = json.loads(minio.send_request("GET", member_key))
+    part_key = prefix + member["content"]["parts"][0]["file"]
+    (sandbox.directory / "part.opus").write_bytes(part := minio.send_request("GET", part_key))
+    assert hash_ogg_stem(part) == take["stems"][0]["sha256"]
+    assert "WARNING" not in sandbox.check_command("opusinfo", "part.opus")
+    assert not any(b'"bob"' in minio.send_request("GET", f"/{key}") for key in minio.list_keys())
+
+    link = cluster.api.call("POST", f"/v1/takes/{room.take_id}/links", {})
+    answers = read_answers(cluster, [room.take_id])
+    replace_cluster(cluster)
+    assert read_answers(cluster, [room.take_id]) == answers
+    assert cluster.api.call("GET", "/v1/users/ann/takes")["takes"] == [entry]
+    assert cluster.api.call("GET", "/v1/users/bob/takes")["takes"] == []
+    assert cluster.api.call("GET", link["mix_path"], token="").startswith(b"RIFF")
+    assert run_verification(cluster).exit_status == 0
+
+    minio.send_request("PUT", part_key, part[:-1])
+    exit_status, output = run_verification(cluster)
+    assert exit_status == 1 and f"take {room.take_id} is damaged" in output
+    cluster.api.call("DELETE", f"/v1/takes/{room.take_id}")
+    assert cluster.api.get_final_response("GET", f"/v1/takes/{room.take_id}").status == 404
+    assert not any("member-" in key and "tombstone" not in key for key in minio.list_keys())
+
+
+def test_takes_stay_on_the_stores_while_the_bucket_is_unusable(new_cluster, minio):
+    new_cluster.settings["coordinator"] = minio.get_settings("wrong-password-of-the-tests")
+    cluster = new_cluster.start()
+    take = cluster.create_room().record_take()
+
+    def check_refusal(reason):
+        log_path = cluster.nodes["coordinator-0"].log_path
+        wait_until(lambda: reason in log_path.read_text(), f"the log to name {reason}")
+        assert read_metric(cluster, "unavailable") == 1 and minio.list_keys() == []
+        assert cluster.api.call("GET", f"/v1/takes/{take['take_id']}") == take
+        exit_status, output = run_verification(cluster)
+        assert exit_status == 1 and reason in output
+
+    check_refusal("SignatureDoesNotMatch")
+    rule = (b"<LifecycleConfiguration><Rule><ID>a</ID><Status>Enabled</Status><Filter/>"
+            b"<Expiration><Days>9</Days></Expiration></Rule></LifecycleConfiguration>")
+    checksum = base64.b64encode(hashlib.md5(rule).digest()).decode()
+    minio.send_request("PUT", "?lifecycle=", rule, [f"Content-MD5: {checksum}"])
+    restart_coordinator(cluster, minio.get_settings())
+    check_refusal("lifecycle rule")
+    minio.send_request("PUT", "?versioning=",
+                       b"<VersioningConfiguration><Status>Enabled</Status>"
+                       b"</VersioningConfiguration>")
+    check_refusal("versioning")
+
+
+def test_takes_of_commit_3f11dee7_move_with_their_hashes(sandbox, new_cluster, minio):
+    cluster = new_cluster
+    with tarfile.open(FIXTURE_PATH) as fixture:
+        fixture.extractall(sandbox.directory)
+    expected = json.loads((sandbox.directory / "expected.json").read_text())
+    take_ids = [take["take_id"] for take in expected["takes"]]
+    cluster.start_etcd(1)
+    for node_id in STORE_IDS:
+        cluster.settings[node_id]["data_dir"] = f"{node_id}/data"
+        cluster.start_node(node_id)
+    sandbox.check_command("cuckoo", "cluster", "recover", "--stores", ",".join(STORE_IDS),
+                          "--config", cluster.get_config_path("store-0"))
+    cluster.api.urls = [get_url("coordinator-0", CLIENT_PORT)]
+    cluster.start_node("coordinator-0")
+    cluster.wait_for_nodes()
+
+    def read_takes():
+        return [cluster.api.call("GET", f"/v1/takes/{take_id}{suffix}") for take_id in take_ids
+                for suffix in ("", "/frames", "?revision=1", "/frames?revision=1")]
+
+    answers = read_takes()
+    assert [[stem["sha256"] for stem in take["stems"]] for take in answers[::4]] == [
+        [stem["sha256"] for stem in take["stems"]] for take in expected["takes"]]
+    restart_coordinator(cluster, minio.get_settings())
+    wait_until(lambda: read_metric(cluster, "moved_takes_total") >= len(take_ids), "the moves")
+    assert read_takes() == answers
+    replace_cluster(cluster)
+    assert read_takes() == answers
+    assert cluster.api.call("GET", "/v1/users/erased/takes")["takes"] == []
