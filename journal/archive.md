@@ -18,7 +18,7 @@ Only the chosen one was built. The others were rejected on paper, for these reas
 | **Freeze in a seal's fence, and let that seal decide a final manifest** | Reuses the seal's consensus, also across a loss of etcd | One more seal per take |
 
 **What stays on the stores.** A marker that is a tombstone with one more flag. Repair, scrubbing, hand-off and the digests already treat a tombstone
-correctly, so none of them changed. Forgetting the marker would make the index flat, but an old disk could then bring back an open take, which the stores would seal
+correctly. Forgetting the marker would make the index flat, but an old disk could then bring back an open take, which the stores would seal
 as another revision 1. That needs a rule of its own, and was left out: the index still grows by one state per take, without its users and blobs.
 
 **Late uploads.** An incomplete take stays on the stores until uploads have ended, so they never wait for the bucket. A complete take can still
@@ -38,6 +38,13 @@ Reasoning found each of these before a test ran.
 - A revision made in the bucket first announced itself through the stores' revision key in etcd. The stores finish such keys with a seal, which in a restored cluster would create an empty take that hides the archived one.
 - A replica that has missed the seal has a fast path for appends that does not read the state, so it ignored the freeze.
 
+A review found four more, each shown by a test in `tests/archive`:
+
+- Three old disks brought back a removal until the archiver next visited the take. Listing the bucket for every read would make all reads depend on it, so only a restart since the take's end triggers that.
+- The marker dropped a chunk that only a replica outside the final quorum had. Waiting for all three replicas would stop moves while one is down, and would miss former replicas. The marker now lists the archived chunks, at about 400 bytes for four minutes (extrapolated).
+- Until its first check, a coordinator listed a user's takes from any bucket.
+- After a loss of etcd, the cluster adopted an empty bucket although takes had moved.
+
 ## Evidence
 
 Spin finds no error in three configurations of about 300,000 states each, and finds all nine planted faults. The model treats the stores as one register.
@@ -45,7 +52,7 @@ Spin finds no error in three configurations of about 300,000 states each, and fi
 Ten rules were removed from the code, one at a time. The first tests noticed seven. The random test noticed only the three that protect an upload during a move, and so
 does not replace the scripted ones. Three tests were added for the rest.
 
-The random test passed 7,100 seeds (simulated); the last 1,200 ran after the rule for lost chunks was added. Its outages advance the coordinators' clocks by a day. One scripted outage ran a full day of virtual time.
+Before that review, the random test passed 7,100 seeds (simulated); the last 1,200 ran after the rule for lost chunks was added. Its outages advance the coordinators' clocks by a day. One scripted outage ran a full day of virtual time.
 
 ## Cost
 

@@ -27,7 +27,7 @@ class LayeredClient final : public ArchivingClient {
       : environment_(environment),
         stores_(stores),
         catalog_(stores.get_catalog()),
-        guard_(environment, bucket),
+        guard_(environment, catalog_, bucket),
         reader_(bucket),
         writer_(environment.scheduler, bucket),
         archived_takes_(environment, bucket, guard_),
@@ -62,7 +62,7 @@ class LayeredClient final : public ArchivingClient {
   }
 
   Future<Result<bool>> is_take_deleted(TakeId take_id) override {
-    const Result<QuorumState> current = co_await catalog_.read_confirmed_state(take_id);
+    const Result<QuorumState> current = co_await read_checked_state(take_id);
     if (!current) co_return current.error();
     if (!is_left_to_archive(*current)) co_return current->state.is_deleted();
     const Result<TakeListing> listing = co_await archived_takes_.list_take(current->state);
@@ -113,14 +113,19 @@ class LayeredClient final : public ArchivingClient {
       const Result<TakeListing> listing = co_await archived_takes_.list_take(state);
       if (!listing) co_return listing.error();
       const bool is_known = listing->is_deleted || !listing->revisions.empty();
-      co_return is_known ? Status() : store::make_no_take_error(take_id);
+      if (!is_known) co_return store::make_no_take_error(take_id);
+      if (!store::is_moved(state)) co_return Status();
+      // The stores can have quarantined chunks.
+      state.clear_archive();
+      const Status status = co_await catalog_.write_state(state);
+      co_return status ? status : store::to_unknown_outcome(status.error());
     };
-    const Status status = co_await dispatch_call<Unit>(take_id, delete_from_stores, check_archive);
+    Status status = co_await dispatch_call<Unit>(take_id, delete_from_stores, check_archive);
     if (!status) co_return status;
+    status = co_await guard_.confirm_identity();
+    if (!status) co_return store::to_unknown_outcome(status.error());
     const TakeListing removals{.take_id = take_id, .is_deleted = true};
-    Result<TakeListing> outcome = removals;
-    if (!guard_.get_identity_status()) outcome = guard_.get_identity_status().error();
-    if (outcome) outcome = co_await writer_.remove_data(removals);
+    const Result<TakeListing> outcome = co_await writer_.remove_data(removals);
     co_return outcome ? Status() : store::to_unknown_outcome(outcome.error());
   }
 
@@ -170,12 +175,37 @@ class LayeredClient final : public ArchivingClient {
   [[nodiscard]] ArchiveStatus get_archive_status() const override { return archiver_.get_status(); }
 
  private:
+  /// Gives the stores the removals that only the archive has, and returns the state with them. A
+  /// replica can have lost a removal only if it has opened its files since the take was sealed.
+  Future<Result<QuorumState>> read_checked_state(TakeId take_id) {
+    Result<QuorumState> current = co_await catalog_.read_confirmed_state(take_id);
+    if (!current || !store::is_readable(current->state)) co_return current;
+    const pb::TakeState& state = current->state;
+    // Disks that are older than the first seal make the stores seal the take again.
+    const int64_t unix_ms = state.is_recovered() ? state.started_unix_ms() : state.sealed_unix_ms();
+    const bool has_intact_replica = current->min_disk_open_unix_ms < unix_ms;
+    if (current->max_disk_open_unix_ms < unix_ms || (has_intact_replica && !guard_.is_usable()))
+      co_return current;
+    const Result<TakeListing> listing = co_await archived_takes_.list_take(state);
+    if (!listing) co_return has_intact_replica ? current : listing.error();
+    auto removals = store::make_take_message<pb::TakeState>(take_id);
+    removals.set_is_deleted(listing->is_deleted);
+    removals.mutable_erased_member_ids()->Assign(listing->erased_member_ids.begin(),
+                                                 listing->erased_member_ids.end());
+    const pb::TakeState merged = store::merge_states(state, removals);
+    if (!store::has_new_removal(state, merged)) co_return current;
+    const Status status = co_await catalog_.write_state(merged);
+    if (!status) co_return status.error();
+    current->state = merged;
+    co_return current;
+  }
+
   /// Calls `use_stores` or `use_archive`, whichever has the take; both if it moves meanwhile.
   template <typename T>
   Future<Result<T>> dispatch_call(
       TakeId take_id, std::function<Future<Result<T>>(const QuorumState&)> use_stores,
       std::function<Future<Result<T>>(const pb::TakeState&)> use_archive) {
-    Result<QuorumState> current = co_await catalog_.read_confirmed_state(take_id);
+    Result<QuorumState> current = co_await read_checked_state(take_id);
     if (!current) co_return current.error();
     if (!is_left_to_archive(*current)) {
       Result<T> result = co_await use_stores(*current);
@@ -238,7 +268,8 @@ class LayeredClient final : public ArchivingClient {
     const auto room =
         co_await environment_.key_value_store.get(cluster::get_room_key(request.room_id()));
     if (room && room->revision != 0) co_return store::TakeIdPage();
-    if (!guard_.get_identity_status()) co_return guard_.get_identity_status().error();
+    Status status = co_await guard_.confirm_identity();
+    if (!status) co_return status.error();
 
     std::set<std::string> sort_keys;
     const ArchiveReader::TakeVisitor add_takes =
@@ -254,7 +285,7 @@ class LayeredClient final : public ArchivingClient {
     std::string after_key;
     if (std::string_view bytes = request.start_after(); bytes.size() == store::kEncodedTakeIdBytes)
       after_key = make_take_prefix(store::consume_take_id(bytes));
-    const Status status =
+    status =
         co_await reader_.visit_takes(make_room_prefix(request.room_id()), after_key, add_takes);
     if (!status) co_return status.error();
     co_return store::make_take_id_page(sort_keys, request.limit());
@@ -265,7 +296,7 @@ class LayeredClient final : public ArchivingClient {
     pb::ListTakesRequest request;
     request.set_user_hash(user_hash);
     Status status = store::set_page(request, page_token, limit);
-    if (status) status = guard_.get_identity_status();
+    if (status) status = co_await guard_.confirm_identity();
     if (!status) co_return status.error();
     // The stores come first: a take that leaves them meanwhile is in the archive's index.
     const Result<store::TakeIdPage> stored_ids = co_await catalog_.list_take_ids(request);
@@ -289,10 +320,19 @@ class LayeredClient final : public ArchivingClient {
     for (const IndexEntry& entry : entries) removals.erased_member_ids.insert(entry.member_id);
     const Result<QuorumState> current = co_await catalog_.read_state(removals.take_id);
     if (!current) co_return current.error();
+    const bool is_moved = store::is_moved(current->state);
+    if (is_moved) {
+      // The stores can have quarantined chunks.
+      pb::TakeState marker = current->state;
+      for (const MemberId member_id : removals.erased_member_ids)
+        marker.add_erased_member_ids(member_id);
+      const Status status = co_await catalog_.write_state(marker);
+      if (!status) co_return status;
+    }
     const Result<TakeListing> listing = co_await writer_.remove_data(removals, entries);
     if (!listing) co_return listing.error();
     const auto is_new = [&](MemberId member_id) {
-      return !listing->erased_member_ids.contains(member_id) &&
+      return (is_moved || !listing->erased_member_ids.contains(member_id)) &&
              std::ranges::count(current->state.erased_member_ids(), member_id) == 0;
     };
     if (is_left_to_archive(*current) && !listing->is_deleted &&

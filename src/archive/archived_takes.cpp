@@ -54,7 +54,7 @@ void describe_member(const pb::Manifest& manifest, const pb::Participant& partic
 }  // namespace
 
 ArchivedTakes::ArchivedTakes(Environment environment, objects::ObjectStore& bucket,
-                             const ArchiveGuard& guard)
+                             ArchiveGuard& guard)
     : environment_(environment),
       guard_(guard),
       reader_(bucket),
@@ -63,7 +63,8 @@ ArchivedTakes::ArchivedTakes(Environment environment, objects::ObjectStore& buck
       parts_(environment.scheduler, [](const auto& part) { return part->payloads().size(); }) {}
 
 Future<Result<TakeListing>> ArchivedTakes::list_take(pb::TakeState state) {
-  if (!guard_.get_identity_status()) co_return guard_.get_identity_status().error();
+  const Status status = co_await guard_.confirm_identity();
+  if (!status) co_return status.error();
   const TakeId take_id = store::to_take_id(state.take());
   Result<TakeListing> listing = co_await reader_.list_take(take_id);
   if (!listing) co_return listing;

@@ -14,7 +14,7 @@ class ArchivedTakes {
  public:
   using RevisionPointer = std::shared_ptr<const Revision>;
 
-  ArchivedTakes(Environment environment, objects::ObjectStore& bucket, const ArchiveGuard& guard);
+  ArchivedTakes(Environment environment, objects::ObjectStore& bucket, ArchiveGuard& guard);
 
   /// Includes the erasures of `state`. Fails with kDataLoss if a moved take is missing.
   Future<Result<TakeListing>> list_take(pb::TakeState state);
@@ -35,7 +35,7 @@ class ArchivedTakes {
   Future<Status> revise_take(TakeListing listing, pb::Participant participant, pb::StemPage frames);
 
   Environment environment_;
-  const ArchiveGuard& guard_;
+  ArchiveGuard& guard_;
   ArchiveReader reader_;
   ArchiveWriter writer_;
   coordinator::RenderCache<RevisionPointer> revisions_;

@@ -238,9 +238,14 @@ Future<Result<bool>> TakeMover::move_take(TakeId take_id, pb::ArchiveQueue queue
   if (!store::is_readable(final->state) ||
       store::get_revision(final->state) != store::get_revision(current->state))
     co_return false;
+  const pb::ListRevisionsRequest request;
+  const auto contents =
+      co_await catalog_.read_from_replica<pb::ListRevisionsResponse>(*final, request);
+  if (!contents) co_return contents.error();
   auto marker = store::make_take_message<pb::TakeState>(take_id);
   marker.set_is_deleted(true);
   marker.mutable_archive()->set_is_moved(true);
+  *marker.mutable_archive()->mutable_chunks() = contents->chunks();
   const pb::TakeState state = store::merge_states(final->state, marker);
   status = co_await catalog_.write_state(state);
   if (!status) co_return status.error();

@@ -297,6 +297,55 @@ TEST(ArchiveOutage, DelaysOnlyWhatNeedsTheBucket) {
   EXPECT_FALSE(cluster.coordinators[0]->client->get_archive_status().is_unavailable);
 }
 
+TEST(ArchiveOutage, DoesNotAffectTakesOnTheStoresAfterOneStoreRestarts) {
+  ArchiveCluster cluster;
+  const TakeId take_id = cluster.record_take();
+  cluster.run_for(2s);
+  cluster.start_store(0);
+  ASSERT_TRUE(cluster.wait_until_settled());
+  cluster.kill_store(1);
+  cluster.bucket.faults.is_down = true;
+  EXPECT_TRUE(cluster.verify_take(take_id));
+}
+
+TEST(ArchiveSettings, NewCoordinatorDoesNotListFromAnotherBucketBeforeItsFirstCheck) {
+  ArchiveCluster cluster;
+  cluster.start_coordinators();
+  ASSERT_TRUE(cluster.wait_until_moved({cluster.record_take()}));
+  cluster.bucket.objects.clear();
+  cluster.start_coordinators();
+  cluster.run_for(100ms);
+  EXPECT_TRUE(cluster.wait_for(cluster.coordinators[0]->client->list_user_takes("user-1", "", 9))
+                  .has_error(ErrorCode::kUnavailable));
+}
+
+TEST(ArchiveSettings, RecoveredClusterAdoptsAnEmptyBucketOnlyOnRequest) {
+  ArchiveCluster cluster;
+  const TakeId take_id = cluster.record_take();
+  cluster.start_coordinators();
+  ASSERT_TRUE(cluster.wait_until_moved({take_id}));
+  auto objects = std::exchange(cluster.bucket.objects, {});
+  cluster.replace_etcd();
+  cluster.run_for(70s);
+  const auto list_takes = [&] {
+    return cluster.wait_for(cluster.get_client().list_user_takes("user-1", "", 9));
+  };
+  EXPECT_THAT(cluster.bucket.objects, IsEmpty());
+  EXPECT_TRUE(list_takes().has_error(ErrorCode::kUnavailable));
+
+  cluster.bucket.objects = std::move(objects);
+  cluster.run_for(2s);
+  ASSERT_TRUE(list_takes());
+  EXPECT_EQ(list_takes()->manifests.size(), 1);
+  EXPECT_TRUE(cluster.verify_take(take_id));
+
+  cluster.bucket.objects.clear();
+  ASSERT_TRUE(
+      cluster.simulation.etcd.get_key_space().commit({.puts = {{"/cuckoo/v2/archive", "new"}}}));
+  cluster.run_for(70s);
+  EXPECT_TRUE(cluster.wait_until_moved({cluster.record_take()}));
+}
+
 TEST(ArchiveSettings, RefusesABucketThatKeepsVersions) {
   ArchiveCluster cluster;
   cluster.bucket.faults.keeps_versions = true;

@@ -149,7 +149,12 @@ class ArchiveFaultRun {
       const auto page = cluster->wait_for(cluster->get_client().list_user_takes("user-1", "", 100));
       EXPECT_EQ(page->manifests.size(), kept_count);
     }
-    EXPECT_TRUE(cluster_.count_copies().empty());
+    // Only an upload that missed the final seal can remain, in quarantine.
+    for (const auto& [frame, copy_count] : cluster_.count_copies()) {
+      const Take& take = *std::ranges::find(takes_, frame.take_id, &Take::id);
+      EXPECT_LT(take.deletion, Removal::kObserved);
+      EXPECT_GE(frame.frame_index, Take().next_frame_index);
+    }
     EXPECT_EQ(cluster_.verify_bucket()->damaged_take_count, 0);
   }
 

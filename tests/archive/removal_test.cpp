@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "archive/layout.h"
+#include "store/client/blob_format.h"
 #include "store/client/take_catalog.h"
 #include "tests/archive/archive_cluster.h"
 
@@ -118,24 +119,80 @@ TEST_P(ArchiveRemoval, IsNotReportedUntilTheArchiveHasItAndGetsThereByItself) {
   EXPECT_TRUE(is_second_user_unreadable(*cluster.restore_cluster(), take_id));
 }
 
-TEST_P(ArchiveRemoval, ReachesThreeOldDisksWhenTheArchiverSeesThem) {
-  ArchiveCluster cluster(1, {.accepts_data_loss = true});
+/// Moves a take, removes user-2 from it, and restores all disks to their state before the copy.
+TakeId roll_back_removal(ArchiveCluster& cluster, bool deletes_take) {
   const TakeId take_id = cluster.record_take();
   cluster.run_for(2s);
   std::vector<harness::SimulatedDisk::Image> images(3);
   for (size_t index = 0; index < 3; ++index)
     images[index] = cluster.stores[index].disk.copy_image();
   cluster.start_coordinators();
-  ASSERT_TRUE(cluster.wait_until_moved({take_id}));
-  ASSERT_TRUE(remove_second_user(cluster, take_id, GetParam()));
+  EXPECT_TRUE(cluster.wait_until_moved({take_id}));
+  EXPECT_TRUE(remove_second_user(cluster, take_id, deletes_take));
+  for (auto& coordinator : cluster.coordinators) coordinator.reset();
   for (size_t index = 0; index < 3; ++index) cluster.kill_store(index);
   for (size_t index = 0; index < 3; ++index) {
     cluster.stores[index].disk.restore_image(images[index]);
     cluster.start_store(index);
   }
-  cluster.run_for(1min);
+  cluster.run_for(30s);
+  return take_id;
+}
+
+TEST_P(ArchiveRemoval, ReachesThreeOldDisksWhenTheArchiverSeesThem) {
+  ArchiveCluster cluster(1, {.accepts_data_loss = true});
+  const TakeId take_id = roll_back_removal(cluster, GetParam());
+  cluster.start_coordinators();
+  cluster.run_for(30s);
+  EXPECT_THAT(cluster.count_copies(), testing::IsEmpty());
   EXPECT_TRUE(is_second_user_unreadable(cluster, take_id));
   EXPECT_THAT(find_second_user(cluster, take_id), testing::IsEmpty());
+}
+
+TEST_P(ArchiveRemoval, IsNotUndoneByThreeOldDisksBeforeTheArchiverSeesThem) {
+  ArchiveCluster cluster(1, {.accepts_data_loss = true});
+  const TakeId take_id = roll_back_removal(cluster, GetParam());
+  store::StoreClient& client = cluster.get_client();
+  cluster.bucket.faults.is_down = true;
+  EXPECT_TRUE(
+      cluster.wait_for(client.read_stem(take_id, 2, {})).has_error(ErrorCode::kUnavailable));
+  EXPECT_TRUE(cluster.wait_for(client.is_take_deleted(take_id)).has_error(ErrorCode::kUnavailable));
+  cluster.bucket.faults.is_down = false;
+  EXPECT_TRUE(is_second_user_unreadable(cluster, take_id));
+  EXPECT_EQ(*cluster.wait_for(client.is_take_deleted(take_id)), GetParam());
+}
+
+TEST_P(ArchiveRemoval, ReachesAChunkThatTheArchiveLacksAndThatIsKeptUntilThen) {
+  ArchiveCluster cluster;
+  const TakeId take_id = cluster.record_take();
+  cluster.run_for(2s);
+  const store::FrameId frame{take_id, 2, take_id.number, 50};
+  const std::string payload = store::make_payload(frame);
+  std::string blob = store::start_blob();
+  store::append_chunk_frame(blob, {frame.member_id, frame.frame_index, payload});
+  pb::AppendRequest request;
+  *request.add_chunks() = store::finish_member_chunk(
+      blob, take_id, {frame.segment}, store::make_description(take_id, 0).participants(1));
+  request.add_group_epochs(store::get_group(*cluster.get_map(), take_id.room_id).epoch());
+  ASSERT_TRUE(cluster.wait_for(cluster.call_store<pb::AppendResponse>(0, request, 1s)));
+  cluster.kill_store(0);
+  cluster.start_coordinators();
+  ASSERT_TRUE(cluster.wait_until_moved({take_id}));
+  cluster.start_store(0);
+  ASSERT_TRUE(cluster.wait_until_settled());
+  const auto has_only_that_frame = testing::ElementsAre(testing::Key(frame));
+  EXPECT_THAT(cluster.count_copies(), has_only_that_frame);
+
+  cluster.add_store("rack-3");
+  cluster.run_for(5s);
+  ASSERT_TRUE(cluster.wait_for(cluster.get_client().drain_store("store-0", false)));
+  cluster.run_for(5s);
+  ASSERT_TRUE(cluster.wait_until_settled());
+  cluster.kill_store(0);
+  EXPECT_THAT(cluster.count_copies(), has_only_that_frame);
+
+  ASSERT_TRUE(remove_second_user(cluster, take_id, GetParam()));
+  cluster.run_for(10s);
   EXPECT_THAT(cluster.count_copies(), testing::IsEmpty());
 }
 

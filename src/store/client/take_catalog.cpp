@@ -22,6 +22,9 @@ QuorumState merge_answers(const pb::PlacementMap& map, TakeId take_id,
   for (const auto& [index, response] : answers) {
     result.state = merge_states(result.state, response.state());
     result.has_open_replica |= response.has_open_take();
+    const int64_t open_unix_ms = response.disk_open_unix_ms();
+    result.min_disk_open_unix_ms = std::min(result.min_disk_open_unix_ms, open_unix_ms);
+    result.max_disk_open_unix_ms = std::max(result.max_disk_open_unix_ms, open_unix_ms);
     if (!is_readable(response.state())) continue;
     result.addresses.push_back(map.stores(index).address());
     std::erase(holders, index);
@@ -93,7 +96,10 @@ TakeIdPage merge_listings(const pb::ListTakesRequest& request,
     sort_keys.insert(response.sort_keys().begin(), response.sort_keys().end());
   }
   // Stores list one key past the limit, which shows whether another page follows.
-  return make_take_id_page(sort_keys, request.limit());
+  TakeIdPage page = make_take_id_page(sort_keys, request.limit());
+  page.has_moved_takes = std::ranges::any_of(
+      answers, [](const auto& answer) { return answer.second.has_moved_takes(); });
+  return page;
 }
 
 Future<Result<TakeIdPage>> query_take_ids(QuorumCaller caller, pb::ListTakesRequest request) {

@@ -13,6 +13,8 @@ struct TakeIdPage {
   std::vector<TakeId> take_ids;
   std::vector<std::string> sort_keys;
   std::string last_sort_key;  ///< Empty on the last page.
+  /// A store that has answered knows of a moved take, which need not match the request.
+  bool has_moved_takes = false;
 };
 
 struct QuorumState {
@@ -23,6 +25,9 @@ struct QuorumState {
   bool is_confirmed = false;
   /// A replica stores the take as open. An unknown take has an open `state` too.
   bool has_open_replica = false;
+  /// The earliest and the latest time at which a holder that has answered last opened its files.
+  int64_t min_disk_open_unix_ms = INT64_MAX;
+  int64_t max_disk_open_unix_ms = INT64_MIN;
 };
 
 /// A change that reached one replica spreads to the others.

@@ -41,6 +41,16 @@ pb::TakeState merge_into_tombstone(const pb::TakeState& left, const pb::TakeStat
   if (left.is_deleted() == is_moved(left) && right.is_deleted() == is_moved(right)) {
     merge_erasures(left, right, tombstone);
     tombstone.mutable_archive()->set_is_moved(true);
+    // Two lists differ only after a rollback of all replicas, and the archive then has both.
+    const auto& left_runs = left.archive().chunks();
+    const auto& right_runs = right.archive().chunks();
+    const auto get_rank = [](const pb::BlobRun& run) {
+      return std::tuple(run.segment(), run.block_index(), run.first_id(), run.count());
+    };
+    *tombstone.mutable_archive()->mutable_chunks() =
+        std::ranges::lexicographical_compare(left_runs, right_runs, {}, get_rank, get_rank)
+            ? right_runs
+            : left_runs;
     tombstone.mutable_archive()->set_erasure_count(
         std::max(left.archive().erasure_count(), right.archive().erasure_count()));
   } else if (left.archive().has_tombstone() || right.archive().has_tombstone()) {

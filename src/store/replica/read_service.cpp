@@ -69,6 +69,9 @@ Future<Result<pb::TakeStateResponse>> ReadService::get_take_state(pb::TakeStateR
   pb::TakeStateResponse response;
   response.set_trust(
       replica_.get_group_trust(get_group_index(request.take().room_id()), Comparison::kStates));
+  const Scheduler& scheduler = replica_.environment.scheduler;
+  response.set_disk_open_unix_ms(
+      to_unix_ms(scheduler.get_wall_time() - (scheduler.now() - replica_.get_disk_open_time())));
   const auto read_record = [&](DiskReader& reader) {
     // Read first, so that a take which is sealed meanwhile is not missed by both reads.
     response.set_has_open_take(
@@ -89,14 +92,13 @@ Future<Result<pb::ListTakesResponse>> ReadService::list_finished_takes(
   response.set_trust(replica_.get_trust());
   *response.mutable_verified_groups() =
       to_group_indexes(replica_.get_trust_state().get_verified_groups(Comparison::kStates));
-  bool has_moved_takes = false;
   const auto read_keys = [&](DiskReader& reader) {
     for (std::string& key : list_sort_keys(reader, request)) response.add_sort_keys(std::move(key));
-    has_moved_takes = reader.read_record(kMovedTakesKey).has_value();
+    response.set_has_moved_takes(reader.read_record(kMovedTakesKey).has_value());
   };
   const uint64_t incarnation = replica_.get_incarnation();
   Status status = co_await replica_.run_read(read_keys);
-  if (has_moved_takes && !request.lists_open_takes() && !request.lists_moved_takes()) {
+  if (response.has_moved_takes() && !request.lists_open_takes() && !request.lists_moved_takes()) {
     co_return Error{ErrorCode::kUnavailable,
                     "takes have moved to an archive, which this coordinator's settings lack"};
   }
@@ -184,6 +186,7 @@ Future<Result<pb::ListRevisionsResponse>> ReadService::list_revisions(
     response.Clear();
     for (const auto& [revision, id] : sealed.earlier_manifest_ids) response.add_revisions(revision);
     response.add_revisions(sealed.manifest.revision());
+    *response.mutable_chunks() = encode_blob_runs(sealed.chunk_keys);
     return BlobKeys();
   };
   const Status status = co_await read_with_repair(request.state(), kNewestRevision, copy_revisions);

@@ -106,7 +106,7 @@ Future<Result<size_t>> Repairer::copy_page(TakeId take_id, MissingBlobs& missing
           ++corrupt_count;
         write_take_blob(transaction, state, keys[index], blob);
         byte_count += blob.size();
-      } else if (!state.is_deleted()) {
+      } else if (may_keep_blob(state, keys[index])) {
         missing_keys.push_back(keys[index]);
       }
     }
@@ -252,7 +252,8 @@ Future<Status> Repairer::pull_take(TakeId take_id, std::string address) {
   if (!keys) co_return keys.error();
   const auto select_keys = [&](DiskTransaction& transaction) {
     const pb::TakeState state = apply_state(transaction, listing->state());
-    keys = state.is_deleted() ? BlobKeys() : subtract_keys(*keys, list_blobs(transaction, take_id));
+    std::erase_if(*keys, [&](const BlobKey& key) { return !may_keep_blob(state, key); });
+    if (!keys->empty()) keys = subtract_keys(*keys, list_blobs(transaction, take_id));
     // Repair copies what a manifest refers to.
     if (!keys->empty())
       keys = subtract_keys(*keys, list_needed_blobs(transaction, state).value_or(BlobKeys()));

@@ -69,8 +69,8 @@ BlobKeys select_unreferenced_keys(DiskReader& reader, const pb::TakeState& state
   return keys;
 }
 
-void delete_blobs(DiskTransaction& transaction, TakeId take_id) {
-  for (const BlobKey& key : list_blobs(transaction, take_id)) {
+void delete_blobs(DiskTransaction& transaction, TakeId take_id, const BlobKeys& keys) {
+  for (const BlobKey& key : keys) {
     transaction.delete_blob(make_disk_key(take_id, key));
   }
   set_mark(transaction, TakeIndex::kUnrevised, take_id, false);
@@ -213,6 +213,19 @@ BlobKeys list_unreferenced_blobs(DiskReader& reader, const pb::TakeState& state)
   return sealed ? select_unreferenced_keys(reader, state, *sealed, keys) : keys;
 }
 
+bool may_keep_blob(const pb::TakeState& state, BlobKey key) {
+  if (!state.is_deleted()) return true;
+  if (!is_moved(state) || key.is_manifest()) return false;
+  const auto get_first_key = [](const pb::BlobRun& run) {
+    return BlobKey{run.segment(), run.block_index(), run.first_id()};
+  };
+  const BlobRuns& runs = state.archive().chunks();
+  const auto next_run = std::ranges::upper_bound(runs, key, {}, get_first_key);
+  if (next_run == runs.begin()) return true;
+  const pb::BlobRun& run = *std::prev(next_run);
+  return !key.has_same_block(get_first_key(run)) || key.id - run.first_id() >= run.count();
+}
+
 void update_derived_keys(DiskTransaction& transaction, const pb::TakeState& previous_state,
                          const pb::TakeState& state) {
   const std::vector<std::string> previous_keys = list_derived_keys(previous_state);
@@ -291,7 +304,7 @@ void remove_take(DiskTransaction& transaction, TakeId take_id) {
   const pb::TakeState state = read_state(transaction, take_id);
   update_derived_keys(transaction, state, {});
   if (!state.users().empty()) transaction.purge_user_records();
-  delete_blobs(transaction, take_id);
+  delete_blobs(transaction, take_id, list_blobs(transaction, take_id));
   if (is_open(state)) transaction.delete_record(make_take_key(TakeIndex::kOpen, take_id));
   set_incomplete(transaction, take_id, false);
   set_unconfirmed(transaction, take_id, false);
@@ -303,7 +316,9 @@ void remove_take(DiskTransaction& transaction, TakeId take_id) {
 bool reconcile_blobs(DiskTransaction& transaction, const pb::TakeState& state) {
   const TakeId take_id = to_take_id(state.take());
   if (state.is_deleted()) {
-    delete_blobs(transaction, take_id);
+    BlobKeys keys = list_blobs(transaction, take_id);
+    std::erase_if(keys, [&](const BlobKey& key) { return may_keep_blob(state, key); });
+    delete_blobs(transaction, take_id, keys);
     return true;
   }
   const std::optional<SealedTake> sealed = read_sealed_take(transaction, state);
@@ -328,7 +343,7 @@ bool reconcile_blobs(DiskTransaction& transaction, const pb::TakeState& state) {
 
 void write_take_blob(DiskTransaction& transaction, const pb::TakeState& state, BlobKey key,
                      std::string_view blob) {
-  if (state.is_deleted()) return;
+  if (!may_keep_blob(state, key)) return;
   const TakeId take_id = to_take_id(state.take());
   const auto rewritten = erase_members(blob, take_id, key, get_erased_members(state));
   transaction.write_blob(make_disk_key(take_id, key), rewritten ? *rewritten : blob);
@@ -347,8 +362,9 @@ bool append_chunk(DiskTransaction& transaction, const pb::Chunk& chunk) {
   auto state = make_take_message<pb::TakeState>(take_id);
   *state.mutable_users() = chunk.users();
   state = apply_state(transaction, state);
+  if (state.is_deleted()) return false;
   write_take_blob(transaction, state, key, chunk.blob());
-  return !state.is_deleted();
+  return true;
 }
 
 }  // namespace cuckoo::store

@@ -64,6 +64,10 @@ std::optional<BlobKeys> list_needed_blobs(DiskReader& reader, const pb::TakeStat
 /// a manifest. Leaves out those that it lists as lost, unless they are intact here.
 BlobKeys list_unreferenced_blobs(DiskReader& reader, const pb::TakeState& state);
 
+/// False for every blob of a deleted take, and for a moved take's manifests and archived chunks.
+/// A moved take's other chunks are quarantined: no read returns them, and removals apply to them.
+bool may_keep_blob(const pb::TakeState& state, BlobKey key);
+
 /// Updates the indexes by user and by time, and the archive's queues.
 void update_derived_keys(DiskTransaction& transaction, const pb::TakeState& previous_state,
                          const pb::TakeState& state);
