@@ -42,5 +42,5 @@ One new request between mixers, only during such a cut. A primary of an earlier 
 
 ## Test
 
-`SlowPromisedLimitTest.FailoverToAStandbyThatHasLongHadNoBeacons` runs the cut of 4,995 s with 12 seeds.
+`SlowClockDriftTest.FailoverToAStandbyThatHasLongHadNoBeacons` runs the cut of 4,995 s with 12 seeds.
 `SingingRoom.ExpectedFailureMiss61NoCoordinatorReachesThePrimary` shows the drift that remains.

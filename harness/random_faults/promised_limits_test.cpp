@@ -85,7 +85,9 @@ TEST(SlowPromisedLimitTest, RoomThatLosesAllItsMixers) {
   }
 }
 
-TEST(SlowPromisedLimitTest, FailoverToAStandbyThatHasLongHadNoBeacons) {
+class SlowClockDriftTest : public testing::TestWithParam<int> {};
+
+TEST_P(SlowClockDriftTest, FailoverToAStandbyThatHasLongHadNoBeacons) {
   workload::Workload workload = *workload::parse_workload(R"(
     name = "standby-clock-drift"
     seed = 1
@@ -103,12 +105,12 @@ TEST(SlowPromisedLimitTest, FailoverToAStandbyThatHasLongHadNoBeacons) {
     audio_fraction = 0
     songs = 0
   )");
-  // The seed chooses the clocks' skews, and some pairs of mixers have nearly the same.
-  double longest_gap_ms = 0;
-  for (; workload.seed <= 12 && longest_gap_ms <= kPromisedGapMs; ++workload.seed)
-    longest_gap_ms = get_longest_gap_ms(summarize_simulation(workload));
-  EXPECT_LE(longest_gap_ms, kPromisedGapMs) << "seed " << workload.seed - 1;
+  workload.seed = GetParam();
+  EXPECT_LE(get_longest_gap_ms(summarize_simulation(workload)), kPromisedGapMs);
 }
+
+// The seed chooses the clocks' skews, and some pairs of mixers have nearly the same.
+INSTANTIATE_TEST_SUITE_P(Seeds, SlowClockDriftTest, testing::Range(1, 13));
 
 TEST(SlowPromisedLimitTest, MemberWhoReturnsWithoutASeat) {
   const auto history = simulator::simulate_workload(
