@@ -6,7 +6,7 @@ A mixer must derive at start-up a seat limit that is safe whatever its admitted 
 speed varies. `workloads/worst-case.toml` tests the limit: rooms of eight, everyone singing at 80 kbit/s
 with the pitch post-filter, two crashes among six mixers, and then 10% loss on every link.
 
-The price is 1.5 times the engine's calibrated cost plus 20 us, at 80% utilization. All figures are measured
+The price is 1.5 times the engine's calibrated cost plus 13.5 us (20 us before `5e093a6c`), at 80% utilization. All figures are measured
 on shared 32-core AMD EPYC virtual machines. Those before `8a504ba`
 calibrated like Zen 3, and were Zen 3 where the model was recorded.
 
@@ -99,4 +99,59 @@ A thread instead counts such senders against its unused seats, and fades out tho
 all 72 results lay between 7.86 and 8.08 us. It can still be wrong: one mixer of a later run measured 9.7 against 6.7.
 
 **The overhead with AF_XDP** began as a guess of 14 us. The worst case then used 65 to 76% of the survivors' cores, passing once
-and missing `timeliness` once, so it became 13. With sockets it stays at 20.
+and missing `timeliness` once, so it became 13. With sockets it stayed at 20.
+
+## The price of the whole path
+
+All figures are measured. First, single runs with six mixers and a fixed limit. CPU is that of a surviving mixer process.
+In the later build, which is not on main, the engine calibrated at 5.8 us. `4697f9e3` precedes the gains of the packet path, the codec and the control
+thread, and ran on another host, with a load generator that fell behind.
+
+| Commit | Workload | Seat limit | CPU, % | Result |
+|---|---|---|---|---|
+| `4697f9e3` | Worst case | 531 (default) | 70 to 78 | Invalid; command p99 5.3 s |
+| `4697f9e3` | Worst case; reference | 700 and 830; 830 | Saturated | No recovery: late mixes make clients stream to standbys too |
+| `4697f9e3` | Worst case, AF_XDP | 900 | 82 to 91 | Invalid |
+| Later build | Worst case, `standard` | 557 (default) | 56 to 60 | Passed |
+| Later build | The same | 650 | 66 to 69 | One window of one mixer 1.2% late, while `top` ran |
+| Later build | The same | 750 | 65 to 72 | Passed |
+| Later build | The same, AF_XDP | 735 (default) | 55 to 59, plus 18 in NAPI threads | Passed |
+| Later build | Reference, 46 s | 700 | 50 to 53 | Passed; 459 and 379 singers a core |
+| Later build | The same | 830 | 56 to 59 | One mixer 0.65% late in the window of the crash, untraced; 547 and 442 |
+
+**11 us** (about 810 seats) was then tried on `e419dada`, alternating with the release. Singers are per mixer core and per server core.
+
+| Build | Workload | Singers | Steal, % | Longest gap, ms | Command p99, ms | Result |
+|---|---|---|---|---|---|---|
+| `3f11dee7` | Reference | 438, 366 | 7.0 | 145 | 237 | Invalid; 32 violations of `timeliness` |
+| `3f11dee7` | Reference | 381, 339 | 0.0 | 140 | 100 | Invalid; one window 0.16% late |
+| `3f11dee7` | Reference | 440, 381 | 0.0 | 140 | 103 | Passed |
+| 11 us | Reference | 667, 489 | 1.8 | 750 | 1,279 | Invalid; failed `timeliness`, `lag`, `failover_gap`, `command_order` and `all_saved` |
+| 11 us | Reference | 668, 530 | 0.0 | 140 | 231 | Passed |
+| 11 us | Reference | 667, 524 | 0.0 | 160 | 401 | Passed |
+| 11 us | Worst case, `standard` | 520, 438 | 1.9 | 90 | 753 | Passed |
+| 11 us | Worst case, `standard` | 523, 452 | 0.0 | 250 | 134 | Failed: two windows, 3.4% and 0.12% late |
+| 11 us | Worst case, `celt` | 417, 364 | 0.0 | 90 | 118 | Passed |
+
+It gives 1.52 times the release's singers per mixer core and 1.38 to 1.39 per server core, but was rejected for the failed worst case.
+7.5 us for AF_XDP was never run, so AF_XDP stays at 13.
+
+**13.5 us** (about 720 seats) was chosen because 750 had passed. These runs of `5e093a6c` followed, in another virtual machine:
+
+| Workload | Singers | Steal, % | Longest gap, ms | Command p99, ms | Result |
+|---|---|---|---|---|---|
+| Reference | 584, 456 | 0.4 | 125 | 211 | Passed |
+| Reference | 584, 468 | 0.0 | 125 | 198 | Passed |
+| Reference | 591, 475 | 0.0 | 120 | 280 | Passed |
+| Reference, AF_XDP | 606, 459 | 0.1 | 160 | 5,458 | Failed `command_order` |
+| Reference, 3 mixers of 4 cores | 475, 393 | 0.1 | 150 | 662 | Passed |
+| Reference, 2 mixers of 8 cores | 355, 310 | 0.0 | 160 | 208 | Passed |
+| Worst case, `standard` | 460, 401 | 0.0 | 90 | 166 | Passed |
+| Worst case, `standard` | 463, 406 | 0.0 | 105 | 127 | Passed |
+| Worst case, `standard` | 441, 386 | 0.0 | 250 | 284 | Failed: one window 4.8% late |
+| Worst case, `celt` | 369, 326 | 0.0 | 100 | 115 | Passed |
+| Worst case, `standard`, AF_XDP | 472, 400 | 0.0 | 90 | 235 | Passed |
+
+The guess that 11% fewer seats would remove the failure was wrong. At both prices one mixer was late in the window in which
+loss begins, with a gap of 250 ms and no steal time, and then recovered. The cause is not traced, and one passing run
+does not show that 557 seats avoid it.
