@@ -6,7 +6,7 @@ A mixer must derive at start-up a seat limit that is safe whatever its admitted 
 speed varies. `workloads/worst-case.toml` tests the limit: rooms of eight, everyone singing at 80 kbit/s
 with the pitch post-filter, two crashes among six mixers, and then 10% loss on every link.
 
-The price is 1.5 times the engine's calibrated cost plus 13.5 us (20 us before `5e093a6c`), at 80% utilization. All figures are measured
+The price is 1.5 times the engine's calibrated cost plus 20 us, at 80% utilization. All figures are measured
 on shared 32-core AMD EPYC virtual machines. Those before `8a504ba`
 calibrated like Zen 3, and were Zen 3 where the model was recorded.
 
@@ -155,3 +155,6 @@ It gives 1.52 times the release's singers per mixer core and 1.38 to 1.39 per se
 The guess that 11% fewer seats would remove the failure was wrong. At both prices one mixer was late in the window in which
 loss begins, with a gap of 250 ms and no steal time, and then recovered. The cause is not traced, and one passing run
 does not show that 557 seats avoid it.
+
+**The price is therefore 20 us again.** A default at which the worst case fails would buy seats with late mixes. At 720 seats the survivors use about 70% of their cores,
+so the next step is to trace that window ([MISS-91](bug-MISS-91-late-window-at-the-onset-of-loss.md)), and not more speed.

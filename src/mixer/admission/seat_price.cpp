@@ -23,7 +23,7 @@ Duration compute_thread_budget(double core_share) {
 uint32_t compute_thread_seat_limit(const SeatCosts& costs) {
   // Measured with workloads/worst-case.toml; see journal/seat-price.md. The overhead is kernel
   // I/O, encryption, protocol and the share of the control and writer threads.
-  constexpr Duration kSocketOverheadPerMember = 13500ns;
+  constexpr Duration kSocketOverheadPerMember = 20us;
   constexpr Duration kXdpOverheadPerMember = 13us;
   // Measured in the busiest second of a takeover; see journal/saving-path.md.
   constexpr Duration kControlCostPerMember = 1600ns;
