@@ -89,7 +89,7 @@ class Singers {
 };
 
 /// Serves rooms whose deadlines are spread evenly over the period.
-struct TimedLoop final : mixer::MixLoop {
+struct TimedLoop final : MixLoop {
   explicit TimedLoop(const Options& options) : options(options), singers(options) {
     lateness.reserve(options.duration_s * options.singers_per_thread * (1s / kPeriod));
   }

@@ -1,5 +1,5 @@
 // The creation and deletion of one room id, as in src/cluster/key_claim.h and
-// src/coordinator/rooms/room_placer.cpp. scripts/check-models runs the cases below.
+// src/coordinator/placement/room_placer.cpp. scripts/check-models runs the cases below.
 //
 // Three copies of the creation, from hedged offers or resends, reach etcd after any delay. The room
 // can close, the coordinator can fence a refused request, and the lease can expire at any time.

@@ -20,7 +20,7 @@ namespace {
 using platform::MediaSocket;
 
 /// Echoes each datagram, and blocks while `is_frozen`.
-struct FreezableEchoLoop final : mixer::MixLoop {
+struct FreezableEchoLoop final : MixLoop {
   void receive_datagram(Time time, const SocketAddress& source, ByteSpan datagram) override {
     last_arrival_time = time;
     ++received_count;

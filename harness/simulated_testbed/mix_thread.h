@@ -1,8 +1,8 @@
 #pragma once
 
+#include "base/mix_loop.h"
 #include "harness/load/slow_cpu.h"
 #include "harness/simulator/simulation.h"
-#include "mixer/realtime/mix_loop.h"
 
 namespace cuckoo::simulator {
 
@@ -17,7 +17,7 @@ class MixThread final : public DatagramSender {
 
   Process& process;
   Socket socket;
-  mixer::MixLoop* loop = nullptr;
+  MixLoop* loop = nullptr;
   /// Of a slow_cpu fault.
   double cpu_load = 0;
 

@@ -5,7 +5,7 @@
 #include "cluster/keys.h"
 #include "cluster/relay.h"
 #include "cluster/test_node.h"
-#include "coordinator/rooms/room_index.h"
+#include "coordinator/index/room_index.h"
 #include "mixer/recovered_clock.h"
 #include "protocol/mixer_rpc.pb.h"
 #include "protocol/room_state.h"

@@ -57,7 +57,7 @@ class FaultySocket final : public DatagramSender {
   DatagramSender& inner_;
 };
 
-class FaultyMixLoop final : public mixer::MixLoop {
+class FaultyMixLoop final : public MixLoop {
  public:
   FaultyMixLoop(const FaultSwitches& switches, MixLoop& inner, bool is_first)
       : switches_(switches), inner_(inner), is_first_(is_first) {}
@@ -131,7 +131,7 @@ class FaultyPlatform final : public node::Platform {
   DatagramSender& wrap_media_socket(DatagramSender& socket) override {
     return add_decorator<FaultySocket>(socket);
   }
-  mixer::MixLoop& wrap_mix_loop(mixer::MixLoop& mix_loop) override {
+  MixLoop& wrap_mix_loop(MixLoop& mix_loop) override {
     return add_decorator<FaultyMixLoop>(mix_loop, mix_loop_count_++ == 0);
   }
   ChunkStoreFactory wrap_chunk_store_factory(ChunkStoreFactory /*factory*/) override {

@@ -1,7 +1,7 @@
 #pragma once
 
+#include "base/mix_loop.h"
 #include "cluster/key_value_store.h"
-#include "mixer/realtime/mix_loop.h"
 #include "platform/tcp.h"
 #include "store/disk/disk_chunk_store.h"
 
@@ -27,7 +27,7 @@ class Platform {
     return store;
   }
   virtual DatagramSender& wrap_media_socket(DatagramSender& socket) { return socket; }
-  virtual mixer::MixLoop& wrap_mix_loop(mixer::MixLoop& mix_loop) { return mix_loop; }
+  virtual MixLoop& wrap_mix_loop(MixLoop& mix_loop) { return mix_loop; }
   virtual ChunkStoreFactory wrap_chunk_store_factory(ChunkStoreFactory factory) { return factory; }
 
  private:

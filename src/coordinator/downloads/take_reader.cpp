@@ -5,7 +5,7 @@
 #include "base/check.h"
 #include "coordinator/http/api_router.h"
 #include "coordinator/http/api_views.h"
-#include "coordinator/rooms/room_index.h"
+#include "coordinator/index/room_index.h"
 #include "coordinator/timeout.h"
 #include "mixer/commands/room_record.h"
 #include "store/client/stem_ranges.h"

@@ -3,7 +3,7 @@
 #include "cluster/coordinator_roles.h"
 #include "cluster/prefix_mirror.h"
 #include "coordinator/events/event_log.h"
-#include "coordinator/rooms/index_barrier.h"
+#include "coordinator/index/index_barrier.h"
 
 namespace cuckoo::coordinator {
 

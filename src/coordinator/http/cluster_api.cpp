@@ -4,8 +4,8 @@
 
 #include <algorithm>
 
-#include "coordinator/rooms/room_admission.h"
-#include "coordinator/rooms/room_placer.h"
+#include "coordinator/placement/room_admission.h"
+#include "coordinator/placement/room_placer.h"
 
 namespace cuckoo::coordinator {
 namespace {

@@ -1,8 +1,8 @@
 #pragma once
 
 #include "coordinator/http/api_router.h"
-#include "coordinator/rooms/mixer_monitor.h"
-#include "coordinator/rooms/room_index.h"
+#include "coordinator/index/room_index.h"
+#include "coordinator/placement/mixer_monitor.h"
 #include "coordinator/status/node_roster.h"
 #include "coordinator/status/takeover_counter.h"
 #include "protocol/api/api.pb.h"

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "base/http/http.h"
-#include "coordinator/rooms/indexer_client.h"
+#include "coordinator/index/indexer_client.h"
 
 namespace cuckoo::coordinator {
 

@@ -2,7 +2,7 @@
 
 #include <fmt/core.h>
 
-#include "coordinator/rooms/room_index.h"
+#include "coordinator/index/room_index.h"
 #include "mixer/commands/command_rules.h"
 
 namespace cuckoo::coordinator {

@@ -3,7 +3,7 @@
 #include "coordinator/events/event_feed.h"
 #include "coordinator/http/api_router.h"
 #include "coordinator/http/rate_limiter.h"
-#include "coordinator/rooms/room_admission.h"
+#include "coordinator/placement/room_admission.h"
 #include "coordinator/rooms/room_router.h"
 
 namespace cuckoo::coordinator {

@@ -2,8 +2,8 @@
 
 #include "base/token_bucket.h"
 #include "coordinator/http/request_limiter.h"
-#include "coordinator/rooms/room_locator.h"
-#include "coordinator/rooms/room_recovery.h"
+#include "coordinator/index/room_locator.h"
+#include "coordinator/recovery/room_recovery.h"
 
 namespace cuckoo::coordinator {
 

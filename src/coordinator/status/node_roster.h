@@ -3,7 +3,7 @@
 #include <set>
 
 #include "cluster/node_directory.h"
-#include "coordinator/rooms/room_index.h"
+#include "coordinator/index/room_index.h"
 
 namespace cuckoo::coordinator {
 

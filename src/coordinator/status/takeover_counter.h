@@ -1,7 +1,7 @@
 #pragma once
 
-#include "coordinator/rooms/mixer_monitor.h"
-#include "coordinator/rooms/room_index.h"
+#include "coordinator/index/room_index.h"
+#include "coordinator/placement/mixer_monitor.h"
 #include "coordinator/status/takeover_totals.pb.h"
 
 namespace cuckoo::coordinator {

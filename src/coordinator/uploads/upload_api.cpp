@@ -2,7 +2,7 @@
 
 #include <fmt/core.h>
 
-#include "coordinator/rooms/room_index.h"
+#include "coordinator/index/room_index.h"
 #include "coordinator/timeout.h"
 #include "mixer/commands/former_instances.h"
 #include "protocol/take_timeline.h"

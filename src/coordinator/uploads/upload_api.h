@@ -5,7 +5,7 @@
 #include "coordinator/downloads/take_reader.h"
 #include "coordinator/http/api_router.h"
 #include "coordinator/http/rate_limiter.h"
-#include "coordinator/rooms/room_index.h"
+#include "coordinator/index/room_index.h"
 #include "coordinator/rooms/room_router.h"
 #include "coordinator/uploads/upload_rules.h"
 

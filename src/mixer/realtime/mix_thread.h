@@ -2,9 +2,9 @@
 
 #include <functional>
 
+#include "base/mix_loop.h"
 #include "base/receipt_range.h"
 #include "mixer/realtime/mix_batch.h"
-#include "mixer/realtime/mix_loop.h"
 
 namespace cuckoo::mixer {
 

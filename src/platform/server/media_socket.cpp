@@ -70,7 +70,7 @@ MediaSocket::MediaSocket(platform::FileDescriptor socket)
   }
 }
 
-bool MediaSocket::receive_batch(mixer::MixLoop& mix_loop) {
+bool MediaSocket::receive_batch(MixLoop& mix_loop) {
   const Time call_time = platform::read_monotonic_clock();
   const int count = recvmmsg(socket_.get(), incoming_.headers.data(), kBatchSize, 0, nullptr);
   // Preemption between these two readings makes arrivals look late, never early.

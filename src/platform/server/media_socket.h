@@ -5,7 +5,7 @@
 #include <atomic>
 #include <memory>
 
-#include "mixer/realtime/mix_loop.h"
+#include "base/mix_loop.h"
 #include "platform/files.h"
 #include "platform/native_address.h"
 
@@ -21,7 +21,7 @@ class MediaSocket {
 
   /// Passes up to kBatchSize datagrams to `mix_loop`, with the kernel's arrival times. Returns
   /// whether the batch was full, so that more may be waiting.
-  bool receive_batch(mixer::MixLoop& mix_loop);
+  bool receive_batch(MixLoop& mix_loop);
 
   /// Copies `datagram` into the batch, and flushes the batch if it is then full.
   void queue_datagram(const SocketAddress& destination, ByteSpan datagram);

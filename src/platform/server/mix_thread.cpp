@@ -40,7 +40,7 @@ Status MixThread::enable_xdp(XdpProgram& program, uint32_t queue_index, size_t s
   return {};
 }
 
-void MixThread::start(mixer::MixLoop& mix_loop, size_t thread_index, std::vector<int> cores) {
+void MixThread::start(MixLoop& mix_loop, size_t thread_index, std::vector<int> cores) {
   thread_index_ = thread_index;
   if (cores.size() == 1) core_ = cores.front();
   thread_ = std::jthread([this, &mix_loop, cores = std::move(cores)](const std::stop_token& stop) {
@@ -55,7 +55,7 @@ void MixThread::start(mixer::MixLoop& mix_loop, size_t thread_index, std::vector
   pthread_getcpuclockid(thread_.native_handle(), &cpu_clock_);
 }
 
-Time MixThread::receive_datagrams(mixer::MixLoop& mix_loop) {
+Time MixThread::receive_datagrams(MixLoop& mix_loop) {
   Time now = platform::read_monotonic_clock();
   bool has_more = true;
   for (int batch = 0; has_more && batch < kMaxBatchesPerIteration; ++batch) {
@@ -70,7 +70,7 @@ Time MixThread::receive_datagrams(mixer::MixLoop& mix_loop) {
   return now;
 }
 
-Time MixThread::run_iteration(mixer::MixLoop& mix_loop) {
+Time MixThread::run_iteration(MixLoop& mix_loop) {
   const Time now = receive_datagrams(mix_loop);
   const Time next_poll_time = std::min(mix_loop.poll(now), now + kMaxSleep);
   if (xdp_socket_) xdp_socket_->flush(now);

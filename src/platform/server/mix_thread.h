@@ -3,13 +3,13 @@
 #include <thread>
 
 #include "base/metrics.h"
-#include "mixer/realtime/mix_loop.h"
+#include "base/mix_loop.h"
 #include "platform/server/media_socket.h"
 #include "platform/server/xdp_socket.h"
 
 namespace cuckoo::platform {
 
-/// Drives one mixer::MixLoop on its own thread, and is that loop's socket.
+/// Drives one MixLoop on its own thread, and is that loop's socket.
 class MixThread final : public DatagramSender {
  public:
   /// Opens the socket of `address`'s family, and returns the bound address. Call before start().
@@ -18,7 +18,7 @@ class MixThread final : public DatagramSender {
   Status enable_xdp(XdpProgram& program, uint32_t queue_index, size_t seat_limit);
 
   /// Runs `mix_loop` on `cores` (empty: on any) until this object is destroyed.
-  void start(mixer::MixLoop& mix_loop, size_t thread_index, std::vector<int> cores);
+  void start(MixLoop& mix_loop, size_t thread_index, std::vector<int> cores);
 
   void send_datagram(const SocketAddress& destination, ByteSpan datagram) override;
 
@@ -34,9 +34,9 @@ class MixThread final : public DatagramSender {
 
  private:
   /// Returns the time at which it finished.
-  Time receive_datagrams(mixer::MixLoop& mix_loop);
+  Time receive_datagrams(MixLoop& mix_loop);
   /// Returns when the next iteration is due.
-  Time run_iteration(mixer::MixLoop& mix_loop);
+  Time run_iteration(MixLoop& mix_loop);
 
   /// IPv4, then IPv6. Either can be null.
   std::array<std::unique_ptr<MediaSocket>, 2> sockets_;

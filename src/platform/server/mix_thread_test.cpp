@@ -11,7 +11,7 @@ namespace cuckoo::platform {
 namespace {
 
 /// Answers each datagram with `kCopyCount` copies, each after a datagram that cannot be sent.
-struct EchoLoop final : mixer::MixLoop {
+struct EchoLoop final : MixLoop {
   static constexpr size_t kCopyCount = MediaSocket::kBatchSize / 2 + 3;
 
   void receive_datagram(Time /*now*/, const SocketAddress& source, ByteSpan datagram) override {
@@ -54,7 +54,7 @@ TEST(ThreadedMixThreadTest, ExchangesDatagramsInBothFamilies) {
 }
 
 /// Stalls in its first datagram while a second one arrives.
-struct StallingLoop final : mixer::MixLoop {
+struct StallingLoop final : MixLoop {
   void send_to_self() {
     sender->queue_datagram(address, as_byte_span("a"));
     sender->flush();
@@ -87,7 +87,7 @@ TEST(ThreadedMixThreadTest, ReceivesWhatArrivedDuringAStallBeforeMixing) {
   EXPECT_EQ(count.get(), 2);
 }
 
-struct ArrivalRecorder final : mixer::MixLoop {
+struct ArrivalRecorder final : MixLoop {
   void receive_datagram(Time time, const SocketAddress&, ByteSpan) override {
     arrival_times.push_back(time);
   }

@@ -150,7 +150,7 @@ Status XdpSocket::bind_queue(const std::string& interface_name, uint32_t queue_i
   return {};
 }
 
-bool XdpSocket::receive_batch(mixer::MixLoop& mix_loop, Time poll_time) {
+bool XdpSocket::receive_batch(MixLoop& mix_loop, Time poll_time) {
   // A frame that busy polling found is stamped only then, but arrived at any time since the
   // previous poll. Its stamp would add half the wake-up interval to its room's deadline.
   const Duration mean_wait =

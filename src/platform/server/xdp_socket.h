@@ -28,7 +28,7 @@ class XdpSocket {
 
   /// Passes one batch of datagrams to `mix_loop`. Returns whether more may be waiting. Polls the
   /// queue first. `poll_time` is when the thread began to read its sockets.
-  bool receive_batch(mixer::MixLoop& mix_loop, Time poll_time);
+  bool receive_batch(MixLoop& mix_loop, Time poll_time);
   /// Copies `datagram` into the batch, and sends the batch if it is then full.
   void queue_datagram(const SocketAddress& destination, ByteSpan datagram);
   /// Also flushes the UDP sockets.

@@ -1,4 +1,4 @@
-#include "coordinator/rooms/indexer_client.h"
+#include "coordinator/index/indexer_client.h"
 
 #include <algorithm>
 

@@ -8,7 +8,7 @@
 #include "cluster/feed_events.h"
 #include "cluster/prefix_mirror.h"
 #include "coordinator/coordinator.pb.h"
-#include "coordinator/rooms/index_barrier.h"
+#include "coordinator/index/index_barrier.h"
 #include "protocol/records.pb.h"
 
 namespace cuckoo::coordinator {

@@ -1,7 +1,7 @@
 #pragma once
 
-#include "coordinator/rooms/creation_keys.h"
-#include "coordinator/rooms/mixer_monitor.h"
+#include "coordinator/placement/creation_keys.h"
+#include "coordinator/placement/mixer_monitor.h"
 
 namespace cuckoo::coordinator {
 

@@ -1,4 +1,4 @@
-#include "coordinator/rooms/room_recovery.h"
+#include "coordinator/recovery/room_recovery.h"
 
 #include <algorithm>
 

@@ -1,4 +1,4 @@
-#include "coordinator/rooms/clock_fallback.h"
+#include "coordinator/recovery/clock_fallback.h"
 
 #include "mixer/commands/room_record.h"
 

@@ -1,4 +1,4 @@
-#include "coordinator/rooms/room_placer.h"
+#include "coordinator/placement/room_placer.h"
 
 #include <fmt/core.h>
 
@@ -6,7 +6,7 @@
 #include <numeric>
 
 #include "cluster/key_claim.h"
-#include "coordinator/rooms/room_index.h"
+#include "coordinator/index/room_index.h"
 #include "protocol/room_state.h"
 #include "store/client/placement_map.h"
 

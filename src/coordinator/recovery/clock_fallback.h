@@ -2,7 +2,7 @@
 
 #include <map>
 
-#include "coordinator/rooms/room_placer.h"
+#include "coordinator/placement/room_placer.h"
 
 // When a lost room whose song is playing stops waiting for a member's clock. Every time here is
 // monotonic.

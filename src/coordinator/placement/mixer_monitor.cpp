@@ -1,4 +1,4 @@
-#include "coordinator/rooms/mixer_monitor.h"
+#include "coordinator/placement/mixer_monitor.h"
 
 #include "cluster/aligned_delay.h"
 #include "cluster/node_directory.pb.h"

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "coordinator/rooms/indexer_client.h"
+#include "coordinator/index/indexer_client.h"
 
 namespace cuckoo::coordinator {
 

@@ -4,7 +4,7 @@
 #include <map>
 #include <optional>
 
-#include "coordinator/rooms/indexer_client.h"
+#include "coordinator/index/indexer_client.h"
 #include "protocol/mixer_rpc.pb.h"
 
 namespace cuckoo::coordinator {

@@ -1,4 +1,4 @@
-#include "coordinator/rooms/room_locator.h"
+#include "coordinator/index/room_locator.h"
 
 #include "coordinator/timeout.h"
 

@@ -3,7 +3,7 @@
 #include "base/datagram.h"
 #include "base/time.h"
 
-namespace cuckoo::mixer {
+namespace cuckoo {
 
 /// The logic of one mix thread, which owns one UDP socket and its rooms. Neither function
 /// allocates, locks or blocks. The driver loops: pass on every datagram that has arrived, call
@@ -20,4 +20,4 @@ class MixLoop {
   virtual Time poll(Time now) = 0;
 };
 
-}  // namespace cuckoo::mixer
+}  // namespace cuckoo

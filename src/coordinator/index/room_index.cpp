@@ -1,4 +1,4 @@
-#include "coordinator/rooms/room_index.h"
+#include "coordinator/index/room_index.h"
 
 #include <cstring>
 

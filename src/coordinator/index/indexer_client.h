@@ -2,7 +2,7 @@
 
 #include "cluster/coordinator_roles.h"
 #include "coordinator/events/event_feed.h"
-#include "coordinator/rooms/room_index.h"
+#include "coordinator/index/room_index.h"
 
 namespace cuckoo::coordinator {
 

@@ -1,4 +1,4 @@
-#include "coordinator/rooms/index_barrier.h"
+#include "coordinator/index/index_barrier.h"
 
 namespace cuckoo::coordinator {
 namespace {

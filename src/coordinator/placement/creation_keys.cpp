@@ -1,9 +1,9 @@
-#include "coordinator/rooms/creation_keys.h"
+#include "coordinator/placement/creation_keys.h"
 
 #include <fmt/format.h>
 
 #include "cluster/keys.h"
-#include "coordinator/rooms/room_index.h"
+#include "coordinator/index/room_index.h"
 #include "protocol/crypto.h"
 
 namespace cuckoo::coordinator {

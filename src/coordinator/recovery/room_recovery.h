@@ -3,9 +3,9 @@
 #include <set>
 
 #include "cluster/etcd_confirmation.h"
-#include "coordinator/rooms/clock_fallback.h"
-#include "coordinator/rooms/room_index.h"
-#include "coordinator/rooms/room_placer.h"
+#include "coordinator/index/room_index.h"
+#include "coordinator/placement/room_placer.h"
+#include "coordinator/recovery/clock_fallback.h"
 #include "store/client/store_client.h"
 
 namespace cuckoo::coordinator {

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "base/semaphore.h"
-#include "coordinator/rooms/room_placer.h"
+#include "coordinator/placement/room_placer.h"
 
 namespace cuckoo::coordinator {
 

@@ -1,4 +1,4 @@
-#include "coordinator/rooms/room_admission.h"
+#include "coordinator/placement/room_admission.h"
 
 namespace cuckoo::coordinator {
 namespace {
