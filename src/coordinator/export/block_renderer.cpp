@@ -7,6 +7,7 @@
 
 #include "audio/opus_codec.h"
 #include "coordinator/export/lookahead_limiter.h"
+#include "coordinator/export/mix_settings.h"
 #include "coordinator/export/parallel.h"
 #include "coordinator/export/stem_packets.h"
 
@@ -18,7 +19,6 @@ namespace {
 constexpr uint32_t kPreRollFrames = 20;
 // Keeps the sum finite at the largest gain, and the limiter's gain a normal float.
 constexpr float kMaxBackingSample = 1e30F;
-constexpr int kMaxOffsetMs = 1000;
 static_assert(kReleaseSamples + kMaxOffsetMs * kSampleRate / 1000 <= kBlockSamples,
               "a mix block reads only the adjacent stem blocks");
 
