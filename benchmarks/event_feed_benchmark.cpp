@@ -79,7 +79,9 @@ class FeedBenchmark {
         cluster::Transaction write{
             .conditions = {{cluster::get_closed_room_key(room_id), 0}},
             .puts = {{cluster::get_room_key(room_id), std::string(kRecordBytes, 'x')}}};
-        if (stores_events_) cluster::add_room_events(write_count_, {}, record, write);
+        if (stores_events_)
+          cluster::add_room_events(write_count_, {}, record, std::chrono::system_clock::now(),
+                                   write);
         commit_write(std::move(write));
       }
     }

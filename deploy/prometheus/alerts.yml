@@ -140,6 +140,24 @@ groups:
           summary: Over 80% of the cluster's seats are reserved.
           runbook: docs/runbooks/rooms-refused.md
 
+      # Without a sender, the lag is not measured.
+      - alert: CuckooWebhookLagging
+        expr: >-
+          max by (endpoint) (cuckoo_webhook_lag_seconds) > 300
+          or max by (endpoint) (cuckoo_webhook_sender) == 0
+        for: 5m
+        labels: { severity: ticket }
+        annotations:
+          summary: The webhook {{ $labels.endpoint }} is over 5 minutes behind.
+          runbook: docs/runbooks/webhook-lagging.md
+
+      - alert: CuckooWebhookMissedEvents
+        expr: sum by (endpoint) (increase(cuckoo_webhook_gaps_total[1h])) > 0
+        labels: { severity: ticket }
+        annotations:
+          summary: Events were lost before the webhook {{ $labels.endpoint }} had received them.
+          runbook: docs/runbooks/webhook-lagging.md
+
   - name: cuckoo-take-store
     rules:
       - alert: CuckooSavesStalled

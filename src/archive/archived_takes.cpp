@@ -205,7 +205,8 @@ Future<Status> ArchivedTakes::revise_take(TakeListing listing, pb::Participant p
   std::ignore = co_await writer_.remove_data(no_removals);
   if (!status) co_return status;
   cluster::Transaction event;
-  cluster::add_revision_batch(take_id, number, environment_.random() >> 1, event);
+  cluster::add_revision_batch(take_id, number, environment_.random() >> 1,
+                              environment_.scheduler.get_wall_time(), event);
   // The frames are saved, so a failure of etcd does not fail the upload.
   std::ignore = environment_.key_value_store.commit(event);
   co_return status;

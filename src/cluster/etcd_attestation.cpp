@@ -116,7 +116,8 @@ Future<Status> account_for_history(Environment environment, pb::NodeRecord self)
     Transaction update;
     const std::string occasion =
         fmt::format("{}/{}", environment.etcd_guard.get_continuity().get_period(), entry->revision);
-    add_unverified_history_event(protocol::hash_instance(occasion, self.incarnation()), update);
+    add_unverified_history_event(protocol::hash_instance(occasion, self.incarnation()),
+                                 environment.scheduler.get_wall_time(), update);
     pb::EtcdAttestation attestation;
     attestation.set_rpc_address(self.rpc_address());
     const Status status =

@@ -89,8 +89,9 @@ class EventTranslator {
 /// `subject` and `replaced_revision` name one revision of one key, which only one transaction can
 /// replace. So no two batches have the same key.
 void add_batch(const std::string& subject, Revision replaced_revision, pb::EventBatch batch,
-               Transaction& transaction) {
+               WallTime time, Transaction& transaction) {
   if (batch.events().empty()) return;
+  batch.set_unix_ms(to_unix_ms(time));
   pb::EventSegment segment;
   *segment.add_batches() = std::move(batch);
   transaction.puts.push_back(
@@ -101,33 +102,35 @@ void add_batch(const std::string& subject, Revision replaced_revision, pb::Event
 }  // namespace
 
 void add_room_events(Revision stored_revision, FeedPosition stored_position,
-                     const pb::RoomRecord& record, Transaction& transaction) {
+                     const pb::RoomRecord& record, WallTime time, Transaction& transaction) {
   const RoomId room_id = record.state().room_id();
   EventTranslator translator(room_id, stored_revision == 0 ? FeedPosition() : stored_position);
   if (stored_revision == 0) translator.add_event(api::EVENT_ROOM_CREATED, 0);
   for (const pb::RoomEvent& event : record.recent_events()) translator.translate_event(event);
-  add_batch(format_room_id(room_id), stored_revision, translator.release_batch(), transaction);
+  add_batch(format_room_id(room_id), stored_revision, translator.release_batch(), time,
+            transaction);
 }
 
 // The deletion replaces the write that would have held these events.
 void add_room_deletion_events(Revision stored_revision, const pb::RoomRecord& stored_record,
-                              Transaction& transaction) {
+                              WallTime time, Transaction& transaction) {
   const RoomId room_id = stored_record.state().room_id();
   EventTranslator translator(room_id, get_feed_position(stored_record.state()));
   translator.close_room(nullptr);
   for (const pb::TakeDescription& take : stored_record.open_takes())
     translator.add_event(api::EVENT_TAKE_FINISHED, take.number());
-  add_batch(format_room_id(room_id), stored_revision, translator.release_batch(), transaction);
+  add_batch(format_room_id(room_id), stored_revision, translator.release_batch(), time,
+            transaction);
 }
 
-void add_unverified_history_event(uint64_t id, Transaction& transaction) {
+void add_unverified_history_event(uint64_t id, WallTime time, Transaction& transaction) {
   pb::EventBatch batch;
   batch.add_events()->set_type(api::EVENT_HISTORY_UNVERIFIED);
   // split_prefix() requires a name that starts like a room id.
-  add_batch(fmt::format("{:016x}-history", id), 0, std::move(batch), transaction);
+  add_batch(fmt::format("{:016x}-history", id), 0, std::move(batch), time, transaction);
 }
 
-void add_revision_batch(TakeId take_id, uint32_t revision, Revision unique_number,
+void add_revision_batch(TakeId take_id, uint32_t revision, Revision unique_number, WallTime time,
                         Transaction& transaction) {
   pb::EventBatch batch;
   api::Event& event = *batch.add_events();
@@ -135,18 +138,18 @@ void add_revision_batch(TakeId take_id, uint32_t revision, Revision unique_numbe
   event.set_room_id(take_id.room_id);
   event.set_take_id(format_take_id(take_id));
   event.set_revision(revision);
-  add_batch(format_take_id(take_id), unique_number, std::move(batch), transaction);
+  add_batch(format_take_id(take_id), unique_number, std::move(batch), time, transaction);
 }
 
 Future<Status> add_revision_event(KeyValueStore& store, TakeId take_id, uint32_t revision,
-                                  Transaction& transaction) {
+                                  WallTime time, Transaction& transaction) {
   const std::string key = get_revision_key(take_id, revision);
   const Result<KeyValue> entry = co_await store.get(key);
   if (!entry) co_return entry.error();
   transaction.conditions.push_back({key, entry->revision});
   if (entry->revision == 0) co_return Status();
   transaction.deletes.push_back(key);
-  add_revision_batch(take_id, revision, entry->revision, transaction);
+  add_revision_batch(take_id, revision, entry->revision, time, transaction);
   co_return Status();
 }
 

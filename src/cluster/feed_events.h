@@ -23,22 +23,22 @@ inline FeedPosition get_feed_position(const pb::RoomState& state) {
 /// `transaction` must write `record` on the condition that the room's key is at `stored_revision`,
 /// which is 0 for the room's creation. `stored_position` is that of the record in that revision.
 void add_room_events(Revision stored_revision, FeedPosition stored_position,
-                     const pb::RoomRecord& record, Transaction& transaction);
+                     const pb::RoomRecord& record, WallTime time, Transaction& transaction);
 
 /// `transaction` must delete `stored_record` on the condition that it is at `stored_revision`.
 void add_room_deletion_events(Revision stored_revision, const pb::RoomRecord& stored_record,
-                              Transaction& transaction);
+                              WallTime time, Transaction& transaction);
 
 /// Adds the event `history_unverified`. `id` must be random, because a cursor names it.
-void add_unverified_history_event(uint64_t id, Transaction& transaction);
+void add_unverified_history_event(uint64_t id, WallTime time, Transaction& transaction);
 
 /// Adds the event `take_revised`. No other event of the take may have had `unique_number`.
-void add_revision_batch(TakeId take_id, uint32_t revision, Revision unique_number,
+void add_revision_batch(TakeId take_id, uint32_t revision, Revision unique_number, WallTime time,
                         Transaction& transaction);
 
 /// If the key of the take's `revision` exists, adds its deletion and the event `take_revised`.
 /// `transaction` must outlive the call.
 Future<Status> add_revision_event(KeyValueStore& store, TakeId take_id, uint32_t revision,
-                                  Transaction& transaction);
+                                  WallTime time, Transaction& transaction);
 
 }  // namespace cuckoo::cluster

@@ -35,7 +35,7 @@ TEST(FeedEventsTest, TranslatesBatchedCommandsAndTheDeletion) {
   };
   append_command(pb::COMMAND_PLAY, 1);
   Transaction transaction;
-  add_room_events(0, {}, record, transaction);
+  add_room_events(0, {}, record, {}, transaction);
   EXPECT_THAT(take_event_names(transaction), ElementsAre("room_created", "take_started-1"));
 
   const FeedPosition previous = get_feed_position(record.state());
@@ -44,16 +44,16 @@ TEST(FeedEventsTest, TranslatesBatchedCommandsAndTheDeletion) {
   append_command(pb::COMMAND_STOP, 0);
   append_command(pb::COMMAND_PLAY, 5);
   append_command(pb::COMMAND_FINISH_TAKE, 1);
-  add_room_events(5, previous, record, transaction);
+  add_room_events(5, previous, record, {}, transaction);
   EXPECT_THAT(take_event_names(transaction),
               ElementsAre("playback_paused-1", "playback_resumed-1", "take_stopped-1",
                           "take_started-5", "take_finished-1"));
 
-  add_room_events(6, get_feed_position(record.state()), record, transaction);
+  add_room_events(6, get_feed_position(record.state()), record, {}, transaction);
   EXPECT_TRUE(transaction.puts.empty());
 
   record.add_open_takes()->set_number(5);
-  add_room_deletion_events(7, record, transaction);
+  add_room_deletion_events(7, record, {}, transaction);
   EXPECT_THAT(take_event_names(transaction),
               ElementsAre("take_stopped-5", "room_closed", "take_finished-5"));
 }

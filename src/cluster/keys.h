@@ -43,10 +43,14 @@ inline const std::string kRoomBarrierKey = kRoomPrefix + "erasure";
 inline const std::string kEventPrefix = kKeyPrefix + "events/";
 /// pb::EventSegment. The rest of the key only has to be unique.
 inline const std::string kEventSegmentPrefix = kEventPrefix + "segments/";
+/// pb::EventArchiveEntry. The rest of the key is random.
+inline const std::string kEventArchivePrefix = kEventPrefix + "archive/";
 /// A decimal revision, up to which events have been deleted. Absent until the first deletion.
 inline const std::string kEventStartKey = kEventPrefix + "start";
 /// As kRoomBarrierKey, for kEventPrefix.
 inline const std::string kEventBarrierKey = kEventPrefix + "barrier";
+/// pb::WebhookCursor by the endpoint's name.
+inline const std::string kWebhookPrefix = kKeyPrefix + "webhooks/";
 
 inline std::string get_revision_key(TakeId take_id, uint32_t revision) {
   return kRevisionPrefix + format_take_id(take_id) + "/" + std::to_string(revision);

@@ -13,7 +13,7 @@ namespace cuckoo::cluster {
 /// command. Their names start with a room id.
 inline std::vector<std::string> split_prefix(const std::string& prefix) {
   if (prefix != kEventPrefix) return {prefix};
-  std::vector<std::string> prefixes = {kEventBarrierKey, kEventStartKey};
+  std::vector<std::string> prefixes = {kEventBarrierKey, kEventStartKey, kEventArchivePrefix};
   for (const char digit : std::string_view("0123456789abcdef"))
     prefixes.push_back(kEventSegmentPrefix + digit);
   return prefixes;

@@ -1,5 +1,7 @@
 #include "coordinator/coordinator.h"
 
+#include <list>
+
 #include "archive/archive.h"
 #include "cluster/commit_relay.h"
 #include "cluster/etcd_attestation.h"
@@ -13,6 +15,7 @@
 #include "coordinator/rooms/room_api.h"
 #include "coordinator/songs/song_api.h"
 #include "coordinator/uploads/upload_api.h"
+#include "coordinator/webhooks/webhook_sender.h"
 #include "web/assets.h"
 
 namespace cuckoo::coordinator {
@@ -43,7 +46,7 @@ class CoordinatorService final : public Coordinator {
         store_(archive_ ? archive_.get() : replicas_.get()),
         confirmation_(environment, [this, environment] { return ask_witnesses(environment); }),
         authenticator_(environment.scheduler, options),
-        feed_(environment, directory),
+        feed_(environment, directory, {.object_store = options.object_store}),
         barrier_(environment, cluster::kRoomBarrierKey),
         index_(environment, barrier_),
         roster_(environment, directory, index_),
@@ -77,6 +80,8 @@ class CoordinatorService final : public Coordinator {
     download_api_.add_routes(api_router_);
     song_api_.add_routes(api_router_);
     upload_api_.add_routes(api_router_);
+    for (WebhookEndpoint& endpoint : options.webhooks)
+      webhook_senders_.emplace_back(confirmation_, directory, feed_, std::move(endpoint));
     cluster::serve_relay_requests(environment, directory);
     api_router_.set_forwarder([this](const http::Request& request) -> std::optional<ApiReply> {
       if (!indexers_.is_delegating()) return std::nullopt;
@@ -114,6 +119,7 @@ class CoordinatorService final : public Coordinator {
   void collect_metrics(Metrics& metrics) const override {
     api_router_.collect_metrics(metrics);
     download_api_.collect_metrics(metrics);
+    for (const WebhookSender& sender : webhook_senders_) sender.collect_metrics(metrics);
     archive::collect_metrics(archive_ ? archive_->get_archive_status() : archive::ArchiveStatus(),
                              metrics);
     const auto unreachable_count = std::ranges::count_if(
@@ -190,6 +196,7 @@ class CoordinatorService final : public Coordinator {
   SongApi song_api_;
   UploadApi upload_api_;
   ApiRouter api_router_;
+  std::list<WebhookSender> webhook_senders_;
 };
 
 }  // namespace

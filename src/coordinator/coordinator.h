@@ -6,6 +6,7 @@
 #include "base/http/http.h"
 #include "base/metrics.h"
 #include "cluster/node_directory.h"
+#include "coordinator/webhooks/webhook_endpoint.h"
 #include "objects/object_store.h"
 #include "protocol/crypto.h"
 
@@ -37,6 +38,7 @@ struct CoordinatorOptions {
   objects::ObjectStore* object_store = nullptr;
   /// If set, finished takes go to `object_store`.
   std::optional<archive::ArchiveOptions> archive;
+  std::vector<WebhookEndpoint> webhooks;
 };
 
 /// Serves the HTTP API and recovers rooms that lost all their mixers. It keeps only caches, so any

@@ -122,7 +122,8 @@ class TestMixer : public TestNode {
     const std::string key = cluster::get_room_key(room.record.state().room_id());
     cluster::Transaction transaction = claims;
     transaction.conditions.push_back({key, room.revision});
-    cluster::add_room_events(room.revision, stored_position, room.record, transaction);
+    cluster::add_room_events(room.revision, stored_position, room.record,
+                             node.process.get_wall_time(), transaction);
     if (room.record.state().is_closed()) {
       transaction.deletes.push_back(key);
       return node.key_value_store.commit(transaction);

@@ -1,5 +1,7 @@
 import assert from "node:assert/strict";
+import { once } from "node:events";
 import fs from "node:fs";
+import http from "node:http";
 import { test } from "node:test";
 
 import { Cluster, runProgram } from "./cluster.js";
@@ -44,7 +46,17 @@ test("each rule's runbook exists", () => {
 test("real nodes expose every series that the rules' unit tests assume", async (t) => {
   const cluster = new Cluster();
   t.after(() => cluster.stop());
-  await cluster.start();
+  const webhookDirectory = `${cluster.directory}/webhooks`;
+  const receiver = http.createServer((_, response) => response.end());
+  await once(receiver.listen(0, "127.0.0.1"), "listening");
+  t.after(() => receiver.close());
+  fs.mkdirSync(webhookDirectory);
+  fs.writeFileSync(`${webhookDirectory}/secret`, `whsec_${"A".repeat(32)}`, { mode: 0o600 });
+  fs.writeFileSync(
+    `${webhookDirectory}/app.toml`,
+    `url = "http://127.0.0.1:${receiver.address().port}"\nsecret_file = "secret"`,
+  );
+  await cluster.start("--webhook-dir=webhooks");
   await cluster.finishTake(await cluster.startTake({ Ann: [], Bo: [] }));
 
   const lines = [];

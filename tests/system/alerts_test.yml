@@ -9,6 +9,9 @@ tests:
       - { series: 'up{job="cuckoo"}', values: 1x180 0x180 }
       - { series: 'cuckoo_etcd_connected', values: 1x180 0x180 }
       - { series: 'cuckoo_etcd_refused', values: 0x180 1x180 }
+      - { series: 'cuckoo_webhook_sender{endpoint="app"}', values: 1x361 }
+      - { series: 'cuckoo_webhook_lag_seconds{endpoint="app"}', values: 290x180 310x180 }
+      - { series: 'cuckoo_webhook_gaps_total{endpoint="app"}', values: 0x180 1x180 }
       - { series: 'etcd_server_quota_backend_bytes', values: 1000x361 }
       - { series: 'etcd_mvcc_db_total_size_in_bytes', values: 690x180 710x180 }
       - { series: 'cuckoo_mixer_sent_mixes_total', values: 0+10000x361 }
@@ -75,6 +78,8 @@ tests:
           - { labels: '{alertname="CuckooCommandsSlow"}', value: 1 }
           - { labels: '{alertname="CuckooAdmissionClosed"}', value: 1 }
           - { labels: '{alertname="CuckooCapacityLow"}', value: 1 }
+          - { labels: '{alertname="CuckooWebhookLagging"}', value: 1 }
+          - { labels: '{alertname="CuckooWebhookMissedEvents"}', value: 1 }
           - { labels: '{alertname="CuckooSavesStalled"}', value: 1 }
           - { labels: '{alertname="CuckooFramesShed"}', value: 1 }
           - { labels: '{alertname="CuckooTakeUnfinished"}', value: 1 }

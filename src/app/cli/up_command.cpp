@@ -22,6 +22,7 @@ struct UpOptions {
   local_cluster::ClusterOptions cluster{.base_port = 7400};
   std::string data_directory;
   std::string engine;
+  std::filesystem::path webhook_directory;
   uint32_t thread_seat_limit = 0;
   bool uses_lan = false;
   std::optional<std::string> lan_ip;
@@ -175,6 +176,8 @@ Status run_local_cluster(UpOptions options) {
   if (!status) return status;
   for (LocalCluster::Node& node : cluster.get_nodes()) {
     node.config.engine = options.engine;
+    if (!options.webhook_directory.empty())
+      node.config.webhook_dir = std::filesystem::absolute(options.webhook_directory);
     node.config.thread_seat_limit = options.thread_seat_limit;
   }
 
@@ -233,6 +236,7 @@ void register_up_command(CLI::App& app, Context& context) {
   command.add_flag("--archive", cluster.archives_takes, "Copy finished takes to DATA_DIR/objects");
   command.add_option("--mixer-threads", cluster.mixer_thread_count, "Mix threads per mixer")
       ->check(CLI::Range(1, 256));
+  command.add_option("--webhook-dir", options->webhook_directory, "As for `cuckoo coordinator`");
   command.add_option("--engine", options->engine, "As for `cuckoo mixer`");
   command.add_option("--thread-seat-limit", options->thread_seat_limit, "As for `cuckoo mixer`");
   context.set_action(command, [&command, options] {

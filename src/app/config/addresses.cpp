@@ -17,6 +17,11 @@ bool is_loopback(const SocketAddress& address) {
                            : IN6_IS_ADDR_LOOPBACK(&native.ipv6.sin6_addr);
 }
 
+bool is_loopback_host(std::string_view address) {
+  const Result<SocketAddress> ip_address = parse_socket_address(address);
+  return ip_address ? is_loopback(*ip_address) : address.starts_with("localhost:");
+}
+
 bool is_wildcard(const SocketAddress& address) {
   const platform::NativeAddress native = platform::to_native_address(address);
   return address.is_ipv4() ? native.ipv4.sin_addr.s_addr == INADDR_ANY

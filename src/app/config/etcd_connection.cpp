@@ -12,10 +12,8 @@ Result<platform::TlsContext> create_etcd_tls_context(const NodeConfig& config) {
   for (const std::string& endpoint : config.etcd_endpoints) {
     const Result<http::Origin> origin = http::parse_origin(endpoint);
     if (!origin) return make_error(origin.error().message);
-    const Result<SocketAddress> address = parse_socket_address(origin->address);
-    const bool is_local =
-        address ? is_loopback(*address) : origin->address.starts_with("localhost:");
-    if (!is_local && (!origin->uses_tls || config.etcd_cert_file.empty())) {
+    if (!is_loopback_host(origin->address) &&
+        (!origin->uses_tls || config.etcd_cert_file.empty())) {
       return make_error(endpoint + " is not on loopback, so it needs https and etcd_cert_file");
     }
   }

@@ -87,6 +87,8 @@ std::vector<Setting> bind_role_settings(NodeConfig& config) {
        "900"},
       {"allowed_origins", &config.allowed_origins,
        "Origins whose pages may call the API, such as https://app.example.com, or *"},
+      {"webhook_dir", &config.webhook_dir,
+       "Directory with one NAME.toml per webhook endpoint, the same on all coordinators"},
       {"archive", &config.archive,
        "Copy finished takes to the object store, and move them there if it is durable"},
       {"archive_keep_s", &config.archive_keep_s,

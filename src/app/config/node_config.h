@@ -58,6 +58,7 @@ struct NodeConfig {
   bool behind_tls_proxy = false;
   uint32_t max_overrun_s = 3600;
   std::vector<std::string> allowed_origins;
+  std::filesystem::path webhook_dir;
   std::filesystem::path objects_dir;
   bool objects_dir_is_durable = false;
   std::string s3_url;

@@ -4,6 +4,7 @@
 #include "app/node/browser_api.h"
 #include "app/node/render_threads.h"
 #include "app/node/service.h"
+#include "app/node/webhook_endpoints.h"
 #include "coordinator/coordinator.h"
 #include "platform/server/http_server.h"
 #include "platform/server/scheduling.h"
@@ -51,6 +52,9 @@ class CoordinatorService final : public Service {
     // A mixer saves a connected singer's frames for that long after the stop.
     if (options.max_overrun < 15min)
       return config::make_setting_error("max_overrun_s", "must be at least 900");
+    auto webhooks = load_webhook_endpoints(loop, context.config.webhook_dir);
+    if (!webhooks) return webhooks.error();
+    options.webhooks = std::move(*webhooks);
     auto object_store = config::open_object_store(loop, context.config);
     if (!object_store) return object_store.error();
     object_store_ = std::move(*object_store);

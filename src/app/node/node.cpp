@@ -166,9 +166,9 @@ Status run_node(const NodeConfig& config, Platform& platform) {
                                               ? etcd::EtcdStore::kCoordinatorLinger
                                               : Duration());
   cluster::UpgradingStore upgrading_store(loop, etcd_store);
-  cluster::EncryptingStore encrypting_store(
-      upgrading_store, random, *secrets,
-      {cluster::kRoomPrefix, cluster::kEventSegmentPrefix, store::kSealPrefix});
+  cluster::EncryptingStore encrypting_store(upgrading_store, random, *secrets,
+                                            {cluster::kRoomPrefix, cluster::kEventSegmentPrefix,
+                                             cluster::kEventArchivePrefix, store::kSealPrefix});
   cluster::EtcdGuard guard(platform.get_scheduler(), random,
                            platform.wrap_key_value_store(encrypting_store), etcd_client);
   const Environment environment{platform.get_scheduler(), random, transport, guard, guard};

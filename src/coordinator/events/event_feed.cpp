@@ -2,7 +2,8 @@
 
 #include <fmt/core.h>
 
-#include "base/log.h"
+#include <algorithm>
+
 #include "cluster/keys.h"
 #include "protocol/api/target.h"
 
@@ -11,10 +12,6 @@ namespace {
 
 /// etcd visits all remaining keys for each page, and a long outage leaves a key for each command.
 constexpr size_t kEventListingPageSize = 5000;
-/// Together, these merge up to 9,600 keys a second. The peak writes 2,500.
-constexpr Duration kLogMaintenanceInterval = 100ms;
-constexpr size_t kMaxConcurrentRewrites = 16;
-constexpr Duration kHistoryCompactionInterval = 60s;
 constexpr Duration kEventErasureTimeout = 10s;
 constexpr size_t kMaxConcurrentErasureRewrites = 256;
 
@@ -22,21 +19,31 @@ Error make_unloaded_error() { return {ErrorCode::kUnavailable, "the events are n
 
 }  // namespace
 
-EventFeed::EventFeed(Environment environment, const cluster::NodeDirectory& directory)
+EventFeed::EventFeed(Environment environment, const cluster::NodeDirectory& directory,
+                     EventFeedOptions options)
     : environment_(environment),
       directory_(directory),
-      barrier_(environment, cluster::kEventBarrierKey) {}
+      capacity_(options.capacity),
+      barrier_(environment, cluster::kEventBarrierKey) {
+  if (options.object_store != nullptr)
+    archive_.emplace(environment.scheduler, environment.random, *options.object_store);
+}
 
 void EventFeed::start_watch() {
   mirror_ = std::make_unique<cluster::PrefixMirror>(
       environment_, cluster::kEventPrefix, std::bind_front(&EventFeed::apply_changes, this),
       cluster::PrefixMirror::Resumption::kReplay, kEventListingPageSize);
-  maintain_log();
+  run_maintenance(&EventFeed::plan_log_maintenance);
+  if (archive_) {
+    run_maintenance(&EventFeed::plan_archive_maintenance);
+    sweep_archive();
+  }
   compact_history();
 }
 
 void EventFeed::apply_changes(const std::vector<cluster::WatchEvent>& changes) {
   log_.apply_changes(changes);
+  archive_index_.apply_changes(changes);
   if (mirror_->is_listing()) incarnation_ = fmt::format("{:x}", mirror_->get_revision_offset());
   end_revision_ = mirror_->get_revision();
   barrier_.record_progress(changes, end_revision_);
@@ -52,7 +59,8 @@ Future<> EventFeed::wait_for_change(Time deadline) {
 }
 
 EventFeed::Cursor EventFeed::make_cursor(cluster::Revision revision) const {
-  const std::optional<uint64_t> history_id = log_.find_history_id(revision);
+  std::optional<uint64_t> history_id = log_.find_history_id(revision);
+  if (!history_id) history_id = archive_index_.find_history_id(revision, log_.get_start_revision());
   return {incarnation_, revision, history_id ? fmt::format("{:x}", *history_id) : ""};
 }
 
@@ -64,7 +72,109 @@ bool EventFeed::is_foreign(const Cursor& cursor) const {
 }
 
 bool EventFeed::is_retained(const Cursor& cursor) const {
-  return !is_foreign(cursor) && cursor.revision >= log_.get_start_revision();
+  return !is_foreign(cursor) &&
+         (cursor.revision >= log_.get_start_revision() || find_object(cursor.revision) != nullptr);
+}
+
+cluster::Revision EventFeed::get_oldest_revision() const {
+  const pb::EventObject* object = archive_ ? archive_index_.find_next_object(0) : nullptr;
+  return object != nullptr ? object->start_revision() : log_.get_start_revision();
+}
+
+const pb::EventObject* EventFeed::find_object(cluster::Revision revision) const {
+  if (!archive_ || revision >= log_.get_start_revision()) return nullptr;
+  const pb::EventObject* object = archive_index_.find_next_object(revision);
+  return object != nullptr && object->start_revision() <= revision ? object : nullptr;
+}
+
+Future<Result<EventArchive::Content>> EventFeed::prepare_read(
+    cluster::Revision revision, std::optional<IndexBarrier::Scope> scope) {
+  const auto get_object_name = [&] {
+    const pb::EventObject* object = find_object(revision);
+    return object != nullptr ? object->name() : "";
+  };
+  // The events can move to an object, or expire, during either wait.
+  for (;;) {
+    const std::string name = get_object_name();
+    Result<EventArchive::Content> content;
+    if (!name.empty()) content = co_await archive_->read_object(*find_object(revision));
+    if (content.has_error(ErrorCode::kUnavailable)) co_return content;
+    Status status;
+    if (scope) status = co_await barrier_.await_watch(*scope);
+    if (!status) co_return status.error();
+    if (name == get_object_name()) co_return content ? *content : nullptr;
+  }
+}
+
+pb::EventBatch EventFeed::redact_batch(pb::EventBatch batch) const {
+  for (api::Event& event : *batch.mutable_events())
+    archive_index_.redact_event(batch.revision(), event);
+  return batch;
+}
+
+EventFeed::BatchPage EventFeed::collect_batches(cluster::Revision revision, size_t limit,
+                                                const EventArchive::Content& object) const {
+  BatchPage page;
+  if (revision >= log_.get_start_revision()) {
+    revision = log_.fill_page(revision, limit, page.content);
+    page.last_revision =
+        log_.has_events_after(revision) ? revision : std::max(revision, end_revision_);
+    return page;
+  }
+  const pb::EventObject* entry = archive_ ? archive_index_.find_next_object(revision) : nullptr;
+  if (entry == nullptr) return {.last_revision = log_.get_start_revision(), .is_gap = true};
+  if (entry->start_revision() > revision)
+    return {.last_revision = entry->start_revision(), .is_gap = true};
+  if (!object) return {.last_revision = entry->last_revision(), .is_gap = true};
+  size_t event_count = 0;
+  auto batch = std::ranges::upper_bound(object->batches(), revision, {}, &pb::EventBatch::revision);
+  for (; batch != object->batches().end(); ++batch) {
+    if (event_count >= limit && batch->revision() != revision) break;
+    revision = batch->revision();
+    event_count += batch->events_size();
+    *page.content.add_batches() = redact_batch(*batch);
+  }
+  page.last_revision = batch == object->batches().end() ? entry->last_revision() : revision;
+  return page;
+}
+
+Future<Status> EventFeed::await_current_copy() {
+  return barrier_.await_watch(IndexBarrier::Scope::kAllWrites);
+}
+
+Future<Result<EventFeed::BatchPage>> EventFeed::read_batches(cluster::Revision revision,
+                                                             size_t limit, Duration wait) {
+  const Time deadline = environment_.scheduler.now() + wait;
+  if (revision >= log_.get_start_revision() && !log_.has_events_after(revision))
+    co_await wait_for_change(deadline);
+  const Result<EventArchive::Content> object = co_await prepare_read(revision, std::nullopt);
+  if (!object) co_return object.error();
+  co_return collect_batches(revision, limit, *object);
+}
+
+Future<Result<pb::EventBatch>> EventFeed::read_batch(cluster::Revision revision,
+                                                     uint64_t batch_id) {
+  const auto find_batch = [&](const EventArchive::Content& object) -> Result<pb::EventBatch> {
+    if (object) {
+      const auto batches =
+          std::ranges::equal_range(object->batches(), revision, {}, &pb::EventBatch::revision);
+      const auto batch = std::ranges::find(batches, batch_id, &pb::EventBatch::id);
+      if (batch != batches.end()) return redact_batch(*batch);
+    } else if (auto batch = log_.find_batch(revision, batch_id)) {
+      return std::move(*batch);
+    }
+    return Error{ErrorCode::kNotFound, "the event is no longer retained"};
+  };
+  Result<EventArchive::Content> object = co_await prepare_read(revision - 1, std::nullopt);
+  if (!object) co_return object.error();
+  Result<pb::EventBatch> batch = find_batch(*object);
+  const auto has_user_id = [](const api::Event& event) {
+    return !event.command().user_id().empty();
+  };
+  if (!batch || std::ranges::none_of(batch->events(), has_user_id)) co_return std::move(batch);
+  object = co_await prepare_read(revision - 1, IndexBarrier::Scope::kBarriers);
+  if (!object) co_return object.error();
+  co_return find_batch(*object);
 }
 
 Future<Result<api::EventPage>> EventFeed::read_events(std::string cursor_text, size_t limit,
@@ -82,14 +192,16 @@ Future<Result<api::EventPage>> EventFeed::read_events(std::string cursor_text, s
   Cursor cursor{origin.substr(0, history_index), revision.value_or(0),
                 origin.substr(std::min(history_index + 1, origin.size()))};
   const auto has_events = [&] {
-    return is_retained(cursor) && log_.has_events_after(cursor.revision);
+    return is_retained(cursor) &&
+           (find_object(cursor.revision) != nullptr || log_.has_events_after(cursor.revision));
   };
   if (!is_retained(cursor)) {
     const Status status = co_await barrier_.await_watch(kAllWrites);
     if (!status) co_return status.error();
     if (cursor_text.empty()) cursor = make_cursor(end_revision_);
-    if (!is_retained(cursor) || environment_.scheduler.now() >= deadline)
-      co_return make_page(cursor, limit);
+    const bool is_due = environment_.scheduler.now() >= deadline;
+    if (!is_retained(cursor) || (is_due && find_object(cursor.revision) == nullptr))
+      co_return make_page(cursor, limit, nullptr);
   }
   // Not waiting on a feed that is behind lets the client move to another coordinator.
   while (is_retained(cursor) && !has_events() && !is_behind() &&
@@ -98,13 +210,16 @@ Future<Result<api::EventPage>> EventFeed::read_events(std::string cursor_text, s
   }
   // Only an empty page or a conflict makes a statement about the newest writes. Any other must show
   // the completed erasures, each of which ends with a barrier.
-  const Status status = co_await barrier_.await_watch(has_events() ? kBarriers : kAllWrites);
-  if (!status) co_return status.error();
-  co_return make_page(cursor, limit);
+  const Result<EventArchive::Content> object =
+      co_await prepare_read(cursor.revision, has_events() ? kBarriers : kAllWrites);
+  if (!object) co_return object.error();
+  co_return make_page(cursor, limit, *object);
 }
 
-Result<api::EventPage> EventFeed::make_page(const Cursor& cursor, size_t limit) const {
-  if (!is_retained(cursor)) {
+Result<api::EventPage> EventFeed::make_page(const Cursor& cursor, size_t limit,
+                                            const EventArchive::Content& object) const {
+  BatchPage batches = collect_batches(cursor.revision, limit, object);
+  if (is_foreign(cursor) || batches.is_gap) {
     return Error{
         ErrorCode::kConflict,
         fmt::format("the cursor is {}: get a new cursor, then list the rooms",
@@ -113,8 +228,10 @@ Result<api::EventPage> EventFeed::make_page(const Cursor& cursor, size_t limit) 
                         : "older than the retained events")};
   }
   api::EventPage page;
-  const cluster::Revision revision = log_.fill_page(cursor.revision, limit, page);
-  const Cursor next = make_cursor(log_.has_events_after(revision) ? revision : end_revision_);
+  for (pb::EventBatch& batch : *batches.content.mutable_batches()) {
+    for (api::Event& event : *batch.mutable_events()) *page.add_events() = std::move(event);
+  }
+  const Cursor next = make_cursor(batches.last_revision);
   page.set_cursor(fmt::format("{}.{}-{}", next.incarnation, next.history_id, next.revision));
   return page;
 }
@@ -147,58 +264,19 @@ Future<Status> EventFeed::erase_users(std::set<std::string> user_ids) {
     if (last_revision == 0) last_revision = end_revision_;
     std::vector<cluster::Transaction> rewrites =
         log_.plan_erasure(user_ids, last_revision, kMaxConcurrentErasureRewrites);
+    if (!rewrites.empty()) {
+      co_await commit_all(std::move(rewrites));
+      continue;
+    }
+    // An object that the copy lacks cannot have the ids, because etcd no longer has them.
+    if (auto erasure = archive_index_.plan_erasure(user_ids, last_revision, environment_.random)) {
+      const auto revision = co_await environment_.key_value_store.commit(std::move(*erasure));
+      if (!revision) continue;
+    }
     // Another coordinator's rewrite may be later than the barrier above, so one more follows.
-    if (rewrites.empty()) co_return co_await barrier_.await_watch(IndexBarrier::Scope::kAllWrites);
-    co_await commit_all(std::move(rewrites));
+    co_return co_await barrier_.await_watch(IndexBarrier::Scope::kAllWrites);
   }
   co_return Error{ErrorCode::kUnavailable, "etcd did not accept the rewrite of the user's events"};
-}
-
-Future<cluster::Revision> EventFeed::commit_all(
-    std::vector<cluster::Transaction> transactions) const {
-  std::vector<Future<Result<cluster::Revision>>> commits;
-  commits.reserve(transactions.size());
-  for (cluster::Transaction& transaction : transactions)
-    commits.push_back(environment_.key_value_store.commit(std::move(transaction)));
-  cluster::Revision last_revision = 0;
-  for (auto& commit : commits) {
-    const Result<cluster::Revision> revision = co_await commit;
-    if (revision) last_revision = std::max(last_revision, *revision);
-  }
-  co_return last_revision;
-}
-
-bool EventFeed::is_first_indexer() {
-  const std::vector<std::string>& indexers = roles_.list_indexers();
-  return !indexers.empty() && indexers[0] == directory_.get_self().rpc_address();
-}
-
-Detached EventFeed::maintain_log() {
-  for (;;) {
-    co_await environment_.scheduler.sleep_for(kLogMaintenanceInterval);
-    if (!is_first_indexer() || !directory_.is_connected() || is_behind()) continue;
-    std::vector<cluster::Transaction> transactions = log_.plan_rewrites(kMaxConcurrentRewrites);
-    if (auto trim = log_.plan_trim()) transactions.push_back(std::move(*trim));
-    if (transactions.empty()) continue;
-    const cluster::Revision revision = co_await commit_all(std::move(transactions));
-    // A plan from an earlier copy would only conflict, and an etcd that refuses writes gets a
-    // pause.
-    const Time deadline = environment_.scheduler.now() + IndexBarrier::kHeartbeatInterval;
-    while ((revision == 0 || revision > end_revision_) && environment_.scheduler.now() < deadline)
-      co_await wait_for_change(deadline);
-  }
-}
-
-// Every command rewrites a room's record, so etcd's history grows by 8 MB a second at the peak.
-Detached EventFeed::compact_history() {
-  for (;;) {
-    const Cursor previous{incarnation_, end_revision_};
-    co_await environment_.scheduler.sleep_for(kHistoryCompactionInterval);
-    if (!is_first_indexer() || previous.incarnation != incarnation_ || previous.revision == 0)
-      continue;
-    const Status status = co_await environment_.key_value_store.compact_history(previous.revision);
-    if (!status) log_warning("cannot compact etcd's history: {}", status.error().message);
-  }
 }
 
 }  // namespace cuckoo::coordinator

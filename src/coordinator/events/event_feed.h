@@ -2,18 +2,35 @@
 
 #include "cluster/coordinator_roles.h"
 #include "cluster/prefix_mirror.h"
+#include "coordinator/events/event_archive.h"
+#include "coordinator/events/event_archive_index.h"
 #include "coordinator/events/event_log.h"
 #include "coordinator/index/index_barrier.h"
 
 namespace cuckoo::coordinator {
 
-/// Serves the events that etcd stores, from a copy, and only while that is known to be current. A
+struct EventFeedOptions {
+  /// Keeps the events that leave etcd for EventArchive::kRetention. Null: they are dropped.
+  objects::ObjectStore* object_store = nullptr;
+  /// The events that etcd keeps.
+  size_t capacity = EventLog::kDefaultCapacity;
+};
+
+/// Serves the events from a copy of etcd's keys, and only while that is known to be current. A
 /// cursor names the cluster's incarnation, a revision of etcd and the history that leads to it, so
 /// it is valid on every coordinator. The first indexer's feed also bounds the space that the events
 /// and etcd's history take.
 class EventFeed {
  public:
-  EventFeed(Environment environment, const cluster::NodeDirectory& directory);
+  struct BatchPage {
+    pb::EventSegment content;
+    /// The page has all batches up to this revision, unless `is_gap` is set: then they are lost.
+    cluster::Revision last_revision = 0;
+    bool is_gap = false;
+  };
+
+  EventFeed(Environment environment, const cluster::NodeDirectory& directory,
+            EventFeedOptions options = {});
 
   /// Call at most once. Until the events are loaded, all requests fail with kUnavailable.
   void start_watch();
@@ -26,6 +43,21 @@ class EventFeed {
 
   /// Removes the user's id from the stored events. After success, no coordinator serves it.
   Future<Status> erase_user(std::string user_id);
+
+  // The following take revisions instead of cursors. A revision is valid while get_incarnation()
+  // is unchanged.
+
+  [[nodiscard]] const std::string& get_incarnation() const { return incarnation_; }
+  /// Succeeds once the copy has all earlier writes.
+  Future<Status> await_current_copy();
+  /// Returns the batches after `revision`, and waits up to `wait` for the first. They can still
+  /// have the id of an erased user.
+  Future<Result<BatchPage>> read_batches(cluster::Revision revision, size_t limit, Duration wait);
+  /// Returns a batch without the users whose erasure completed before the call. Fails with
+  /// kNotFound if the batch is lost.
+  Future<Result<pb::EventBatch>> read_batch(cluster::Revision revision, uint64_t batch_id);
+  /// No event up to this revision is retained.
+  [[nodiscard]] cluster::Revision get_oldest_revision() const;
 
  private:
   struct Cursor {
@@ -42,20 +74,39 @@ class EventFeed {
   /// True if the cursor is from a history that etcd does not have.
   [[nodiscard]] bool is_foreign(const Cursor& cursor) const;
   [[nodiscard]] bool is_retained(const Cursor& cursor) const;
-  [[nodiscard]] Result<api::EventPage> make_page(const Cursor& cursor, size_t limit) const;
+  /// Returns the object with the events after `revision`, or null if they are in etcd or lost.
+  [[nodiscard]] const pb::EventObject* find_object(cluster::Revision revision) const;
+  /// Loads find_object(revision), and then waits for the barrier of `scope`, if that is set. The
+  /// result is null if there is no such object or it is lost, and is valid until the next change.
+  Future<Result<EventArchive::Content>> prepare_read(cluster::Revision revision,
+                                                     std::optional<IndexBarrier::Scope> scope);
+  /// `object` is the result of prepare_read().
+  [[nodiscard]] BatchPage collect_batches(cluster::Revision revision, size_t limit,
+                                          const EventArchive::Content& object) const;
+  [[nodiscard]] pb::EventBatch redact_batch(pb::EventBatch batch) const;
+  [[nodiscard]] Result<api::EventPage> make_page(const Cursor& cursor, size_t limit,
+                                                 const EventArchive::Content& object) const;
   /// Erases the waiting users together, because their events can share segments.
   Detached run_erasures();
   Future<Status> erase_users(std::set<std::string> user_ids);
   /// Resolves with the highest revision among the commits, or 0. A failure is left to a later plan.
   Future<cluster::Revision> commit_all(std::vector<cluster::Transaction> transactions) const;
   [[nodiscard]] bool is_first_indexer();
-  Detached maintain_log();
+  /// Commits what `plan` returns while this is the first indexer.
+  Detached run_maintenance(Future<std::vector<cluster::Transaction>> (EventFeed::*plan)());
+  Future<std::vector<cluster::Transaction>> plan_log_maintenance();
+  Future<std::vector<cluster::Transaction>> plan_archive_maintenance();
+  Detached sweep_archive();
   Detached compact_history();
 
   Environment environment_;
   const cluster::NodeDirectory& directory_;
   cluster::CoordinatorRoles roles_{directory_};
-  EventLog log_;
+  size_t capacity_;
+  EventLog log_{capacity_};
+  EventArchiveIndex archive_index_;
+  std::optional<EventArchive> archive_;
+  bool is_archive_failing_ = false;
   IndexBarrier barrier_;
   std::string incarnation_;
   cluster::Revision end_revision_ = 0;

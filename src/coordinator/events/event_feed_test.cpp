@@ -226,7 +226,7 @@ class StoredEventsTest : public testing::Test {
     event.mutable_command()->set_kind(pb::COMMAND_JOIN);
     event.mutable_command()->set_user_id(user_id);
     cluster::Transaction write;
-    cluster::add_room_events(event_count_, {}, record, write);
+    cluster::add_room_events(event_count_, {}, record, {}, write);
     return write;
   }
 

@@ -101,15 +101,23 @@ std::optional<uint64_t> EventLog::find_history_id(Revision revision) const {
   return std::prev(next)->second;
 }
 
-Revision EventLog::fill_page(Revision revision, size_t limit, api::EventPage& page) const {
-  pb::EventBatch batch;
+Revision EventLog::fill_page(Revision revision, size_t limit, pb::EventSegment& page) const {
+  size_t event_count = 0;
   for (auto entry = batches_.lower_bound({revision + 1, 0}); entry != batches_.end(); ++entry) {
-    if (std::cmp_greater_equal(page.events_size(), limit) && entry->first.first != revision) break;
+    if (event_count >= limit && entry->first.first != revision) break;
     revision = entry->first.first;
-    batch.ParseFromString(entry->second.bytes);
-    for (api::Event& event : *batch.mutable_events()) *page.add_events() = std::move(event);
+    page.add_batches()->ParseFromString(entry->second.bytes);
+    event_count += entry->second.event_count;
   }
   return revision;
+}
+
+std::optional<pb::EventBatch> EventLog::find_batch(Revision revision, uint64_t batch_id) const {
+  const auto entry = batches_.find({revision, batch_id});
+  if (entry == batches_.end()) return std::nullopt;
+  pb::EventBatch batch;
+  batch.ParseFromString(entry->second.bytes);
+  return batch;
 }
 
 void EventLog::append_batches(const Segment& segment, pb::EventSegment& value) const {
@@ -145,7 +153,7 @@ std::vector<Transaction> EventLog::plan_rewrites(size_t max_count) const {
   return rewrites;
 }
 
-std::optional<Transaction> EventLog::plan_trim() const {
+EventLog::Move EventLog::select_trim(size_t max_key_count) const {
   // A cursor at `last_revision` must still have `capacity_` events after it.
   Revision last_revision = trimmed_revision_;
   std::vector<SegmentMap::const_iterator> candidates;
@@ -157,12 +165,12 @@ std::optional<Transaction> EventLog::plan_trim() const {
     if (position == batch.segment->second.positions.back()) candidates.push_back(batch.segment);
     if (entry != batches_.end() && entry->first.first == position.first) continue;
     last_revision = position.first;
-    if (candidates.size() >= kMaxTransactionKeyCount) break;
+    if (candidates.size() >= max_key_count) break;
   }
   Transaction trim{.conditions = {{cluster::kEventStartKey, start_key_revision_}}};
   Revision start_revision = trimmed_revision_;
   const auto add_deletion = [&](const std::string& key, Revision key_revision, Revision revision) {
-    if (revision > last_revision || trim.conditions.size() == kMaxTransactionKeyCount) return;
+    if (revision > last_revision || trim.deletes.size() == max_key_count) return;
     trim.conditions.push_back({key, key_revision});
     trim.deletes.push_back(key);
     start_revision = std::max(start_revision, revision);
@@ -172,9 +180,29 @@ std::optional<Transaction> EventLog::plan_trim() const {
     const auto& [key, segment] = *candidate;
     add_deletion(key, segment.key_revision, segment.positions.back().first);
   }
-  if (trim.deletes.empty()) return std::nullopt;
   trim.puts.push_back({cluster::kEventStartKey, std::to_string(start_revision)});
+  return {.start_revision = get_start_revision(), .last_revision = start_revision, .trim = trim};
+}
+
+std::optional<Transaction> EventLog::plan_trim() const {
+  Transaction trim = select_trim(kMaxTransactionKeyCount - 1).trim;
+  if (trim.deletes.empty()) return std::nullopt;
   return trim;
+}
+
+std::optional<EventLog::Move> EventLog::plan_move() const {
+  Move move = select_trim(kMovedSegmentCount);
+  if (move.trim.deletes.size() < kMovedSegmentCount) return std::nullopt;
+  std::set<std::string_view> keys(move.trim.deletes.begin(), move.trim.deletes.end());
+  for (auto entry = batches_.lower_bound({move.start_revision + 1, 0});
+       entry != batches_.end() && entry->first.first <= move.last_revision; ++entry) {
+    move.content.add_batches()->ParseFromString(entry->second.bytes);
+    const auto& [key, segment] = *entry->second.segment;
+    if (keys.insert(key).second) move.trim.conditions.push_back({key, segment.key_revision});
+  }
+  // One revision has this many keys only until they are merged.
+  if (move.trim.conditions.size() > kMaxTransactionKeyCount) return std::nullopt;
+  return move;
 }
 
 std::vector<Transaction> EventLog::plan_erasure(const std::set<std::string>& user_ids,

@@ -19,6 +19,19 @@ class EventLog {
   /// In a full batch of commits, etcd accepts 64 conditions or operations per transaction.
   static constexpr size_t kMaxTransactionKeyCount = 60;
 
+  /// Leaves room in a transaction for the segments that overlap these.
+  static constexpr size_t kMovedSegmentCount = 40;
+
+  /// The move of the oldest events to an object.
+  struct Move {
+    /// The batches after `start_revision` and up to `last_revision`. There can be none.
+    pb::EventSegment content;
+    cluster::Revision start_revision = 0;
+    cluster::Revision last_revision = 0;
+    /// Has a condition on every key of `content`, so an object that lacks an erasure is never used.
+    cluster::Transaction trim;
+  };
+
   /// plan_trim() keeps the newest `capacity` events.
   explicit EventLog(size_t capacity = kDefaultCapacity) : capacity_(capacity) {}
   EventLog(EventLog&&) = default;
@@ -35,14 +48,19 @@ class EventLog {
   /// Identifies the history that leads to `revision`: the id of the last event `history_unverified`
   /// up to it. Empty if the log has none.
   [[nodiscard]] std::optional<uint64_t> find_history_id(cluster::Revision revision) const;
-  /// Adds the events after `revision` to `page`, and returns the revision of the last. It passes
-  /// `limit` rather than split a revision.
-  cluster::Revision fill_page(cluster::Revision revision, size_t limit, api::EventPage& page) const;
+  /// Adds the batches after `revision` to `page`, up to `limit` events, and returns the revision of
+  /// the last. It passes `limit` rather than split a revision.
+  cluster::Revision fill_page(cluster::Revision revision, size_t limit,
+                              pb::EventSegment& page) const;
+  [[nodiscard]] std::optional<pb::EventBatch> find_batch(cluster::Revision revision,
+                                                         uint64_t batch_id) const;
 
   /// Joins the oldest keys that hold one batch, and rewrites those that have an old secret.
   [[nodiscard]] std::vector<cluster::Transaction> plan_rewrites(size_t max_count) const;
   /// Deletes the oldest segments beyond the capacity, if there are any.
   [[nodiscard]] std::optional<cluster::Transaction> plan_trim() const;
+  /// As plan_trim(), but empty until enough segments for one object are beyond the capacity.
+  [[nodiscard]] std::optional<Move> plan_move() const;
   /// Removes `user_ids` from the events up to `last_revision`.
   [[nodiscard]] std::vector<cluster::Transaction> plan_erasure(
       const std::set<std::string>& user_ids, cluster::Revision last_revision,
@@ -68,6 +86,7 @@ class EventLog {
     SegmentMap::const_iterator segment;
   };
 
+  [[nodiscard]] Move select_trim(size_t max_key_count) const;
   void add_segment(const cluster::KeyValue& entry);
   void remove_segment(const std::string& key);
   void append_batches(const Segment& segment, pb::EventSegment& value) const;

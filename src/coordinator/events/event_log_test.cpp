@@ -35,7 +35,7 @@ class EventLogTest : public testing::Test {
   }
 
   static std::string serialize_events(const EventLog& log, cluster::Revision revision) {
-    api::EventPage page;
+    pb::EventSegment page;
     log.fill_page(revision, SIZE_MAX, page);
     return page.SerializeAsString();
   }
@@ -58,9 +58,9 @@ TEST_F(EventLogTest, PageKeepsARevisionWhole) {
   const cluster::Revision first_revision = add_batches(2);
   const cluster::Revision second_revision = add_batches(3);
   add_batches(1);
-  api::EventPage page;
+  pb::EventSegment page;
   EXPECT_EQ(log_.fill_page(first_revision, 2, page), second_revision);
-  EXPECT_EQ(page.events_size(), 3);
+  EXPECT_EQ(page.batches_size(), 3);
 }
 
 TEST_F(EventLogTest, MergesKeepTheOrderWithinARevision) {
@@ -95,10 +95,10 @@ TEST_F(EventLogTest, TrimKeepsTheCapacityAndEveryEventAfterTheStartRevision) {
       ASSERT_LE(trim->conditions.size(), EventLog::kMaxTransactionKeyCount);
       ASSERT_TRUE(commit_and_apply(*trim));
     }
-    api::EventPage page;
+    pb::EventSegment page;
     log_.fill_page(log_.get_start_revision(), SIZE_MAX, page);
-    ASSERT_EQ(page.events_size(), event_count_ - event_counts.at(log_.get_start_revision()));
-    ASSERT_GE(page.events_size(), std::min<size_t>(kCapacity, event_count_));
+    ASSERT_EQ(page.batches_size(), event_count_ - event_counts.at(log_.get_start_revision()));
+    ASSERT_GE(page.batches_size(), std::min<size_t>(kCapacity, event_count_));
     ASSERT_LT(log_.get_event_count(), kCapacity + 2 * EventLog::kMaxTransactionKeyCount);
   }
   EXPECT_EQ(load_log().get_start_revision(), log_.get_start_revision());

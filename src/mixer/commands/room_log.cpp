@@ -134,7 +134,8 @@ Future<Status> RoomLog::delete_record(cluster::SharedLease& shared_lease) {
       .puts = {cluster::make_closed_room_put(record_->state().room_id(), extract_results(*record_),
                                              *lease_id)},
       .deletes = {key_}};
-  cluster::add_room_deletion_events(*revision_, *record_, transaction);
+  cluster::add_room_deletion_events(*revision_, *record_, environment_.scheduler.get_wall_time(),
+                                    transaction);
   const auto result = co_await environment_.key_value_store.commit(transaction);
   is_deleting_ = false;
   if (result) co_return Status();
@@ -433,7 +434,8 @@ Future<Result<cluster::Revision>> RoomLog::commit_draft(ArenaRecord& draft, bool
   if (!is_claimed())
     write.conflict_poll_delay = has_new_positions ? kLikelyConflictPollDelay : kConflictPollDelay;
   write.attachment = std::exchange(attachment_, {});
-  cluster::add_room_events(write.expected_revision, stored_position_, *draft, write.attachment);
+  cluster::add_room_events(write.expected_revision, stored_position_, *draft,
+                           environment_.scheduler.get_wall_time(), write.attachment);
   const Time start_time = environment_.scheduler.now();
   auto commit = commit_record(environment_, std::move(write));
   const CommitOutcome outcome = co_await commit;

@@ -135,7 +135,8 @@ Future<> Sealer::delete_seal_key(SealKey seal_key, pb::TakeState state) {
                                 .deletes = {seal_key.name}};
   if (state.revision() > 1) {
     const Status status = co_await cluster::add_revision_event(
-        replica_.environment.key_value_store, to_take_id(state.take()), state.revision(), deletion);
+        replica_.environment.key_value_store, to_take_id(state.take()), state.revision(),
+        replica_.environment.scheduler.get_wall_time(), deletion);
     if (!status) co_return {};
   }
   std::ignore = co_await replica_.environment.key_value_store.commit(deletion);

@@ -1,0 +1,115 @@
+// The first indexer's part of EventFeed.
+
+#include "base/log.h"
+#include "coordinator/events/event_feed.h"
+
+namespace cuckoo::coordinator {
+namespace {
+
+/// Together, these merge up to 9,600 keys a second. The peak writes 2,500.
+constexpr Duration kLogMaintenanceInterval = 100ms;
+constexpr size_t kMaxConcurrentRewrites = 16;
+constexpr Duration kHistoryCompactionInterval = 60s;
+constexpr Duration kArchiveSweepInterval = 60s;
+/// While the object store fails, etcd and the indexers hold up to this many times the capacity.
+constexpr size_t kMaxCapacityFactor = 4;
+
+}  // namespace
+
+Future<cluster::Revision> EventFeed::commit_all(
+    std::vector<cluster::Transaction> transactions) const {
+  std::vector<Future<Result<cluster::Revision>>> commits;
+  commits.reserve(transactions.size());
+  for (cluster::Transaction& transaction : transactions)
+    commits.push_back(environment_.key_value_store.commit(std::move(transaction)));
+  cluster::Revision last_revision = 0;
+  for (auto& commit : commits) {
+    const Result<cluster::Revision> revision = co_await commit;
+    if (revision) last_revision = std::max(last_revision, *revision);
+  }
+  co_return last_revision;
+}
+
+bool EventFeed::is_first_indexer() {
+  const std::vector<std::string>& indexers = roles_.list_indexers();
+  return !indexers.empty() && indexers[0] == directory_.get_self().rpc_address();
+}
+
+Detached EventFeed::run_maintenance(
+    Future<std::vector<cluster::Transaction>> (EventFeed::*plan)()) {
+  for (;;) {
+    co_await environment_.scheduler.sleep_for(kLogMaintenanceInterval);
+    if (!is_first_indexer() || !directory_.is_connected() || is_behind()) continue;
+    const std::string incarnation = incarnation_;
+    std::vector<cluster::Transaction> transactions = co_await (this->*plan)();
+    if (transactions.empty() || incarnation != incarnation_) continue;
+    const cluster::Revision revision = co_await commit_all(std::move(transactions));
+    // A plan from an earlier copy would only conflict, and an etcd that refuses writes gets a
+    // pause.
+    const Time deadline = environment_.scheduler.now() + IndexBarrier::kHeartbeatInterval;
+    while ((revision == 0 || revision > end_revision_) && environment_.scheduler.now() < deadline)
+      co_await wait_for_change(deadline);
+  }
+}
+
+Future<std::vector<cluster::Transaction>> EventFeed::plan_log_maintenance() {
+  std::vector<cluster::Transaction> transactions = log_.plan_rewrites(kMaxConcurrentRewrites);
+  // After a long outage of the indexers, the backlog moves to the archive however large it is.
+  if (!archive_ ||
+      (is_archive_failing_ && log_.get_event_count() > kMaxCapacityFactor * capacity_)) {
+    if (auto trim = log_.plan_trim()) transactions.push_back(std::move(*trim));
+  }
+  const WallTime min_time = environment_.scheduler.get_wall_time() - EventArchive::kRetention;
+  if (auto update = archive_index_.plan_maintenance(min_time))
+    transactions.push_back(std::move(*update));
+  co_return transactions;
+}
+
+Future<std::vector<cluster::Transaction>> EventFeed::plan_archive_maintenance() {
+  std::vector<cluster::Transaction> transactions;
+  std::optional<EventLog::Move> move = log_.plan_move();
+  if (!move) co_return transactions;
+  if (!move->content.batches().empty()) {
+    const cluster::Revision chain_start = archive_index_.get_chain_start(move->start_revision);
+    Result<pb::EventObject> object = co_await archive_->write_object(std::move(move->content));
+    const bool was_failing = std::exchange(is_archive_failing_, !object);
+    if (!object) {
+      if (!was_failing) log_warning("cannot archive events: {}", object.error().message);
+      co_await environment_.scheduler.sleep_for(1s);
+      co_return transactions;
+    }
+    object->set_start_revision(move->start_revision);
+    object->set_last_revision(move->last_revision);
+    object->set_chain_start_revision(chain_start);
+    pb::EventArchiveEntry entry;
+    *entry.mutable_object() = std::move(*object);
+    move->trim.puts.push_back(EventArchiveIndex::make_entry(entry, environment_.random));
+  }
+  transactions.push_back(std::move(move->trim));
+  co_return transactions;
+}
+
+Detached EventFeed::sweep_archive() {
+  for (uint64_t round = 1;; ++round) {
+    co_await environment_.scheduler.sleep_for(kArchiveSweepInterval);
+    // The cache has the ids of erased users, and objects that may no longer be lost.
+    archive_->clear_cache();
+    // A log below its capacity has objects only from before a recovery. Requests are billed.
+    if (is_first_indexer() && (log_.get_event_count() >= capacity_ || round % 60 == 0))
+      co_await archive_->delete_expired_objects();
+  }
+}
+
+// Every command rewrites a room's record, so etcd's history grows by 8 MB a second at the peak.
+Detached EventFeed::compact_history() {
+  for (;;) {
+    const Cursor previous{incarnation_, end_revision_};
+    co_await environment_.scheduler.sleep_for(kHistoryCompactionInterval);
+    if (!is_first_indexer() || previous.incarnation != incarnation_ || previous.revision == 0)
+      continue;
+    const Status status = co_await environment_.key_value_store.compact_history(previous.revision);
+    if (!status) log_warning("cannot compact etcd's history: {}", status.error().message);
+  }
+}
+
+}  // namespace cuckoo::coordinator
