@@ -63,7 +63,7 @@ class DiskBenchmark {
     uint64_t byte_count = 0;
     for (const auto& entry :
          std::filesystem::recursive_directory_iterator(directory_ / subdirectory)) {
-      struct stat status{};
+      struct stat status {};
       if (stat(entry.path().c_str(), &status) == 0) byte_count += status.st_blocks * 512;
     }
     return byte_count;
@@ -130,7 +130,8 @@ class DiskBenchmark {
       while (chunks.size() < kChunksPerCall && chunk_index < chunk_count_)
         chunks.push_back(make_chunk(chunk_index++));
       calls.push_back(store_->run_write([chunks = std::move(chunks)](DiskTransaction& transaction) {
-        for (const pb::Chunk& chunk : chunks) CUCKOO_CHECK(append_chunk(transaction, chunk));
+        for (const pb::Chunk& chunk : chunks)
+          CUCKOO_CHECK(append_chunk(transaction, chunk, chunk.blob()));
       }));
       for (; calls.size() > (chunk_index < chunk_count_ ? 240 : 0); calls.pop_front()) {
         const Status status = co_await calls.front();

@@ -23,7 +23,7 @@ std::array<uint8_t, kNominalPayloadBytes> make_frame_payload(MemberId member_id,
 
 }  // namespace
 
-ProcessStores::ProcessStores(const std::filesystem::path& directory)
+ProcessStores::ProcessStores(const std::filesystem::path& directory, size_t writer_count)
     : cluster_({.data_directory = directory,
                 .node_program = platform::get_program_path().parent_path() / "cuckoo-fault-node",
                 .mixer_count = 0,
@@ -34,21 +34,33 @@ ProcessStores::ProcessStores(const std::filesystem::path& directory)
   const config::NodeConfig& config = get_stores()[0].config;
   const auto secrets = require_success(config::load_secrets("secret", config.cluster_secret_file));
   const auto connector = platform::create_tcp_connector(loop_);
-  transport_.emplace(loop_, connector,
-                     std::vector{protocol::compute_sha256(as_byte_span(secrets[0]))});
   etcd_client_.emplace(loop_, connector, require_success(create_etcd_tls_context(config)),
                        config.etcd_endpoints);
   etcd_guard_.emplace(loop_, random_, etcd_store_.emplace(*etcd_client_), *etcd_client_);
-  const Environment environment{loop_, random_, *transport_, *etcd_guard_, *etcd_guard_};
-  writer_ = create_take_writer(environment, [this](std::span<const ReceiptRange> receipts) {
-    for (const ReceiptRange& range : receipts) {
-      saved_count_ += range.count;
-      if (range.first >> 32 != 1) continue;
-      for (uint64_t receipt = range.first; receipt < range.get_end(); ++receipt)
-        latencies_.push_back(loop_.now() - tick_times_.at(static_cast<uint32_t>(receipt)));
-    }
-  });
-  client_ = create_store_client(environment);
+  const auto create_environment = [&] {
+    auto& transport = transports_.emplace_back(
+        loop_, connector, std::vector{protocol::compute_sha256(as_byte_span(secrets[0]))});
+    return Environment{loop_, random_, transport, *etcd_guard_, *etcd_guard_};
+  };
+  while (writers_.size() < writer_count) {
+    writers_.push_back(create_take_writer(create_environment(),
+                                          std::bind_front(&ProcessStores::record_receipts, this)));
+    writers_.back()->set_user_id_resolver([](RoomId room_id, MemberId member_id) {
+      return format_take_id({room_id, member_id});
+    });
+    // The writers of different mixers do not send at the same time.
+    loop_.run_until_ready(loop_.sleep_for(FrameWriter::kSendInterval / writer_count));
+  }
+  client_ = create_store_client(create_environment());
+}
+
+void ProcessStores::record_receipts(std::span<const ReceiptRange> receipts) {
+  for (const ReceiptRange& range : receipts) {
+    saved_count_ += range.count;
+    if (range.first >> 32 != 1) continue;
+    for (uint64_t receipt = range.first; receipt < range.get_end(); ++receipt)
+      latencies_.push_back(loop_.now() - tick_times_.at(static_cast<uint32_t>(receipt)));
+  }
 }
 
 void ProcessStores::wait_until(const std::function<bool()>& condition) {
@@ -117,7 +129,8 @@ std::vector<Duration> ProcessStores::record_takes(size_t take_count, uint32_t ti
       return static_cast<bool>(loop_.run_until_ready(etcd_store_->commit(registration)));
     });
   }
-  wait_until([&] { return writer_->get_refusal_reason().empty(); });
+  for (const auto& writer : writers_)
+    wait_until([&] { return writer->get_refusal_reason().empty(); });
 
   const size_t expected_count = saved_count_ + take_count * tick_count * kSingerCount;
   const Time start_time = loop_.now();
@@ -127,8 +140,9 @@ std::vector<Duration> ProcessStores::record_takes(size_t take_count, uint32_t ti
     tick_times_.push_back(tick_time);
     for (const RoomId room_id : room_ids) {
       for (MemberId member_id = 1; member_id <= kSingerCount; ++member_id) {
-        writer_->append_frame(room_id, member_id, {1, tick, 1}, make_frame_payload(member_id, tick),
-                              uint64_t{member_id} << 32 | (tick_times_.size() - 1), {});
+        get_writer(room_id).append_frame(room_id, member_id, {1, tick, 1},
+                                         make_frame_payload(member_id, tick),
+                                         uint64_t{member_id} << 32 | (tick_times_.size() - 1), {});
       }
     }
   }
@@ -144,7 +158,7 @@ void ProcessStores::seal_takes() {
     for (MemberId member_id = 1; member_id <= kSingerCount; ++member_id) {
       description.add_participants()->set_member_id(member_id);
     }
-    return writer_->seal_take(description);
+    return get_writer(description.room_id()).seal_take(description);
   };
   wait_until([&] {
     return static_cast<bool>(loop_.run_until_ready(run_concurrently(take_count_, 128, seal_take)));

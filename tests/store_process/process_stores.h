@@ -1,5 +1,7 @@
 #pragma once
 
+#include <list>
+
 #include "app/local_cluster/local_cluster.h"
 #include "harness/process/fault_switches.h"
 #include "platform/etcd/etcd_store.h"
@@ -9,14 +11,15 @@
 
 namespace cuckoo::store {
 
-/// Three store processes and etcd on real sockets and disks, with a writer and a client in this
+/// Three store processes and etcd on real sockets and disks, with writers and a client in this
 /// process. Throws std::runtime_error if something does not start.
 class ProcessStores {
  public:
   using Node = local_cluster::LocalCluster::Node;
   static constexpr MemberId kSingerCount = 4;
 
-  explicit ProcessStores(const std::filesystem::path& directory);
+  /// Each writer has its own connections and a share of the takes, like a mixer.
+  explicit ProcessStores(const std::filesystem::path& directory, size_t writer_count = 1);
 
   /// Starts whatever is not running, and waits until all stores are ready.
   void start_processes();
@@ -43,16 +46,18 @@ class ProcessStores {
   [[nodiscard]] size_t get_saved_count() const { return saved_count_; }
 
  private:
+  TakeWriter& get_writer(RoomId room_id) { return *writers_[room_id % writers_.size()]; }
+  void record_receipts(std::span<const ReceiptRange> receipts);
   Future<Result<size_t>> count_stem_frames(TakeId take_id, MemberId member_id);
 
   local_cluster::LocalCluster cluster_;
   platform::EventLoop loop_;
   SeededRandom random_{1};
-  std::optional<platform::TlsTransport> transport_;
+  std::list<platform::TlsTransport> transports_;
   std::optional<etcd::Client> etcd_client_;
   std::optional<etcd::EtcdStore> etcd_store_;
   std::optional<cluster::EtcdGuard> etcd_guard_;
-  std::unique_ptr<TakeWriter> writer_;
+  std::vector<std::unique_ptr<TakeWriter>> writers_;
   std::unique_ptr<StoreClient> client_;
   size_t take_count_ = 0;
   size_t saved_count_ = 0;

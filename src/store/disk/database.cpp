@@ -138,7 +138,7 @@ class Database::Transaction final : public DiskTransaction {
       const std::optional<Extent> extent = find_extent(key);
       if (!extent) return false;
       if (const auto bytes =
-              has_blobs_ ? database_.log_.find_unsynced_blob(*extent) : std::nullopt) {
+              has_blobs_ ? database_.log_.find_buffered_blob(*extent) : std::nullopt) {
         output += *bytes;
         return true;
       }

@@ -10,8 +10,9 @@ namespace cuckoo::store {
 namespace {
 
 constexpr uint32_t kFileBlockBytes = 4096;
-/// Writes of several MB cost more CPU per byte (journal/take-store-cost.md).
-constexpr size_t kMaxWriteBytes = 256 << 10;
+/// The write buffer stays in the CPU's cache (journal/take-store-cost.md).
+constexpr size_t kWriteBytes = 192 << 10;
+constexpr size_t kMaxBufferBytes = 4 * kWriteBytes;
 /// A device that discards a hole can hold up syncs meanwhile.
 constexpr uint32_t kMaxPunchBytes = 1 << 20;
 constexpr size_t kEncodedExtentBytes = 16;
@@ -130,40 +131,44 @@ rocksdb::Status SegmentLog::recover_log(std::optional<Extent> tail) {
 void SegmentLog::start_segment() {
   active_file_.reset();
   synced_size_ = 0;
+  written_size_ = 0;
   active_segment_id_ = std::max(active_segment_id_ + 1, environment_.NowMicros());
 }
 
 Extent SegmentLog::get_unsynced_extent() const {
-  return {active_segment_id_, synced_size_, static_cast<uint32_t>(unsynced_bytes_.size())};
+  return {active_segment_id_, synced_size_,
+          static_cast<uint32_t>(written_size_ + buffer_.size() - synced_size_)};
 }
 
 Extent SegmentLog::append_blob(std::string_view bytes) {
+  if (buffer_.size() >= kWriteBytes) write_buffer();
   const uint32_t offset = get_unsynced_extent().get_end();
-  unsynced_bytes_.append(bytes);
+  buffer_.append(bytes);
   return {active_segment_id_, offset, static_cast<uint32_t>(bytes.size())};
 }
 
-std::optional<std::string_view> SegmentLog::find_unsynced_blob(Extent extent) const {
-  if (extent.segment_id != active_segment_id_ || extent.offset < synced_size_) return std::nullopt;
-  return std::string_view(unsynced_bytes_).substr(extent.offset - synced_size_, extent.size);
+std::optional<std::string_view> SegmentLog::find_buffered_blob(Extent extent) const {
+  if (extent.segment_id != active_segment_id_ || extent.offset < written_size_) return std::nullopt;
+  return std::string_view(buffer_).substr(extent.offset - written_size_, extent.size);
+}
+
+void SegmentLog::write_buffer() {
+  if (!active_file_ && write_status_.ok()) {
+    write_status_ = environment_.NewWritableFile(get_path(active_segment_id_), &active_file_, {});
+    if (write_status_.ok()) write_status_ = directory_handle_->Fsync();
+  }
+  if (write_status_.ok()) write_status_ = active_file_->Append(buffer_);
+  written_size_ += buffer_.size();
+  buffer_.clear();
+  if (buffer_.capacity() > kMaxBufferBytes) buffer_.shrink_to_fit();
 }
 
 rocksdb::Status SegmentLog::sync_blobs() {
-  rocksdb::Status status;
-  if (!active_file_) {
-    status = environment_.NewWritableFile(get_path(active_segment_id_), &active_file_, {});
-    if (status.ok()) status = directory_handle_->Fsync();
-  }
-  for (size_t offset = 0; status.ok() && offset < unsynced_bytes_.size();
-       offset += kMaxWriteBytes) {
-    status = active_file_->Append(std::string_view(unsynced_bytes_).substr(offset, kMaxWriteBytes));
-  }
-  if (status.ok()) status = active_file_->Sync();
-  synced_size_ += unsynced_bytes_.size();
-  if (unsynced_bytes_.size() < unsynced_bytes_.capacity() / 8) unsynced_bytes_.shrink_to_fit();
-  unsynced_bytes_.clear();
+  write_buffer();
+  if (write_status_.ok()) write_status_ = active_file_->Sync();
+  synced_size_ = written_size_;
   if (synced_size_ >= kSegmentBytes) start_segment();
-  return status;
+  return write_status_;
 }
 
 Result<Erasure> SegmentLog::erase_extents(std::span<const Extent> extents) const {

@@ -84,9 +84,10 @@ class SegmentLog {
 
   // For the write thread.
 
+  /// sync_blobs() reports a failure.
   Extent append_blob(std::string_view bytes);
-  /// Returns the bytes if they were appended since the last sync.
-  [[nodiscard]] std::optional<std::string_view> find_unsynced_blob(Extent extent) const;
+  /// Returns the bytes if they are not in the file yet.
+  [[nodiscard]] std::optional<std::string_view> find_buffered_blob(Extent extent) const;
   [[nodiscard]] Extent get_unsynced_extent() const;
   rocksdb::Status sync_blobs();
 
@@ -97,6 +98,7 @@ class SegmentLog {
  private:
   [[nodiscard]] std::filesystem::path get_path(uint64_t segment_id) const;
   void start_segment();
+  void write_buffer();
 
   const std::filesystem::path directory_;
   rocksdb::Env& environment_;
@@ -105,7 +107,10 @@ class SegmentLog {
   /// Null until the active segment has bytes.
   std::unique_ptr<rocksdb::WritableFile> active_file_;
   uint32_t synced_size_ = 0;
-  std::string unsynced_bytes_;
+  /// The file's size. buffer_ follows.
+  uint32_t written_size_ = 0;
+  std::string buffer_;
+  rocksdb::Status write_status_;
 };
 
 }  // namespace cuckoo::store

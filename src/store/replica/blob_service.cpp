@@ -1,5 +1,6 @@
 #include "store/replica/blob_service.h"
 
+#include "store/replica/append_parser.h"
 #include "store/replica/member_quota.h"
 
 namespace cuckoo::store {
@@ -10,7 +11,8 @@ constexpr size_t kMaxQueuedAppendBytes = 256 << 20;
 }  // namespace
 
 BlobService::BlobService(Replica& replica) : replica_(replica) {
-  replica.add_handler(*this, &BlobService::append_chunks);
+  replica.add_method_handler(pb::AppendRequest().GetTypeName(),
+                             std::bind_front(&BlobService::append_chunks, this));
   replica.add_handler(*this, &BlobService::fence_take);
   replica.add_handler(*this, &BlobService::list_take_blobs);
   replica.add_handler(*this, &BlobService::fetch_blobs);
@@ -23,7 +25,10 @@ std::set<TakeId> BlobService::extract_active_takes() {
   return take_ids;
 }
 
-Future<Result<pb::AppendResponse>> BlobService::append_chunks(pb::AppendRequest request) {
+Transport::Reply BlobService::append_chunks(std::string request_bytes) {
+  const std::optional<ParsedAppend> parsed = parse_append_request(request_bytes);
+  if (!parsed) co_return Error{ErrorCode::kInvalidArgument, "malformed cuckoo.pb.AppendRequest"};
+  const pb::AppendRequest& request = parsed->request;
   if (request.group_epochs_size() != request.chunks_size()) {
     co_return Error{ErrorCode::kInvalidArgument, "group_epochs and chunks differ in length"};
   }
@@ -46,16 +51,17 @@ Future<Result<pb::AppendResponse>> BlobService::append_chunks(pb::AppendRequest 
     response.add_outcomes(is_counted ? pb::APPEND_SYNCED : pb::APPEND_UNCOUNTED);
     groups.set(get_group_index(chunk.room_id()));
     active_takes_.emplace(chunk.room_id(), chunk.take_number());
-    byte_count += chunk.blob().size();
+    byte_count += parsed->blobs[response.outcomes_size() - 1].size();
   }
   const auto write_chunks = [&](DiskTransaction& transaction) {
     for (int index = 0; index < request.chunks_size(); ++index) {
       if (response.outcomes(index) == pb::APPEND_WRONG_EPOCH) continue;
       const pb::Chunk& chunk = request.chunks(index);
+      const std::string_view blob = parsed->blobs[index];
       if (request.has_uploading_member_id() &&
-          !try_charge_upload(transaction, request.uploading_member_id(), chunk)) {
+          !try_charge_upload(transaction, request.uploading_member_id(), chunk, blob.size())) {
         response.set_outcomes(index, pb::APPEND_OVER_QUOTA);
-      } else if (!append_chunk(transaction, chunk)) {
+      } else if (!append_chunk(transaction, chunk, blob)) {
         response.set_outcomes(index, pb::APPEND_REFUSED);
       }
     }
@@ -73,7 +79,7 @@ Future<Result<pb::AppendResponse>> BlobService::append_chunks(pb::AppendRequest 
   response.set_is_slow(replica_.is_slow());
   response.set_is_low_on_space(replica_.get_disk_state().free_bytes <
                                replica_.options.get_low_space_bytes());
-  co_return make_response(status, std::move(response));
+  co_return make_response(status, response.SerializeAsString());
 }
 
 Future<Result<pb::TakeStateResponse>> BlobService::fence_take(pb::FenceRequest request) {

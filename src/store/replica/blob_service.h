@@ -19,7 +19,8 @@ class BlobService {
   std::set<TakeId> extract_active_takes();
 
  private:
-  Future<Result<pb::AppendResponse>> append_chunks(pb::AppendRequest request);
+  /// Takes a serialized pb::AppendRequest, and returns a serialized pb::AppendResponse.
+  Transport::Reply append_chunks(std::string request_bytes);
   Future<Result<pb::TakeStateResponse>> fence_take(pb::FenceRequest request);
   Future<Result<pb::TakeStateResponse>> list_take_blobs(pb::ListBlobsRequest request);
   Future<Result<pb::FetchBlobsResponse>> fetch_blobs(pb::FetchBlobsRequest request);

@@ -2,7 +2,7 @@
 
 namespace cuckoo::store {
 
-FenceService::FenceService(Replica& replica) : replica_(replica) {
+FenceService::FenceService(Replica& replica, FenceCache& cache) : replica_(replica), cache_(cache) {
   replica.add_handler(*this, &FenceService::write_fence);
   replica.add_handler(*this, &FenceService::read_fences);
 }
@@ -27,21 +27,25 @@ Future<Result<pb::ReadCaptureFencesResponse>> FenceService::read_fences(
   pb::ReadCaptureFencesResponse response;
   const GroupSet counted_groups = replica_.get_current_groups() & ~replica_.get_uncounted_groups();
   GroupSet groups;
+  std::vector<int> uncached_indexes;
   for (const auto& query : request.entries()) {
     const uint32_t group_index = get_group_index(query.room_id());
     groups.set(group_index);
     auto& entry = *response.add_entries();
     entry.set_is_counted(counted_groups[group_index] &&
                          replica_.check_epoch(query.room_id(), query.group_epoch()));
+    if (!cache_.find_fences({query.room_id(), query.take_number()}, *entry.mutable_fences()))
+      uncached_indexes.push_back(response.entries_size() - 1);
   }
   const auto read_states = [&](DiskReader& reader) {
-    for (int index = 0; index < request.entries_size(); ++index) {
+    for (const int index : uncached_indexes) {
       const auto& query = request.entries(index);
       *response.mutable_entries(index)->mutable_fences() =
-          read_state(reader, {query.room_id(), query.take_number()}).capture_fences();
+          cache_.load_fences(reader, {query.room_id(), query.take_number()});
     }
   };
-  const Status status = co_await replica_.run_read(read_states);
+  Status status;
+  if (!uncached_indexes.empty()) status = co_await replica_.run_read(read_states);
   *response.mutable_process_numbers() = replica_.list_process_numbers(groups);
   co_return make_response(status, std::move(response));
 }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "store/replica/fence_cache.h"
 #include "store/replica/replica.h"
 
 namespace cuckoo::store {
@@ -7,13 +8,15 @@ namespace cuckoo::store {
 /// Writes and reads the capture fences in take states. See docs/failover.md.
 class FenceService {
  public:
-  explicit FenceService(Replica& replica);
+  /// `cache` must be the replica's ChunkStore.
+  FenceService(Replica& replica, FenceCache& cache);
 
  private:
   Future<Result<pb::WriteResponse>> write_fence(pb::WriteCaptureFenceRequest request);
   Future<Result<pb::ReadCaptureFencesResponse>> read_fences(pb::ReadCaptureFencesRequest request);
 
   Replica& replica_;
+  FenceCache& cache_;
 };
 
 }  // namespace cuckoo::store

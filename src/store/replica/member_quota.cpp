@@ -28,7 +28,8 @@ int count_declared_ranges(const pb::CaptureDeclaration& declaration) {
 
 }  // namespace
 
-bool try_charge_upload(DiskTransaction& transaction, MemberId member_id, const pb::Chunk& chunk) {
+bool try_charge_upload(DiskTransaction& transaction, MemberId member_id, const pb::Chunk& chunk,
+                       size_t blob_size) {
   const TakeId take_id{chunk.room_id(), chunk.take_number()};
   if (transaction.read_record(
           make_disk_key(take_id, {chunk.segment(), chunk.block_index(), chunk.id()})) ||
@@ -40,7 +41,7 @@ bool try_charge_upload(DiskTransaction& transaction, MemberId member_id, const p
   std::string block_key = member_key;
   append_big_endian(block_key, uint64_t{chunk.segment()} << 32 | chunk.block_index());
   const size_t blob_count = read_counter(transaction, member_key) + 1;
-  const size_t byte_count = read_counter(transaction, block_key) + chunk.blob().size();
+  const size_t byte_count = read_counter(transaction, block_key) + blob_size;
   if (blob_count > kMaxBlobsPerMember || byte_count > kMaxUploadedBytesPerBlock) return false;
   write_counter(transaction, member_key, blob_count);
   write_counter(transaction, block_key, byte_count);

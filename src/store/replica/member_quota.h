@@ -8,7 +8,8 @@ namespace cuckoo::store {
 
 /// Counts an uploaded chunk before it is appended, unless the store has it already. Returns false
 /// if it exceeds kMaxBlobsPerMember or kMaxUploadedBytesPerBlock.
-bool try_charge_upload(DiskTransaction& transaction, MemberId member_id, const pb::Chunk& chunk);
+bool try_charge_upload(DiskTransaction& transaction, MemberId member_id, const pb::Chunk& chunk,
+                       size_t blob_size);
 
 /// While a member or the take has too many declared ranges, makes the largest declaration of the
 /// member with the most undeclared.

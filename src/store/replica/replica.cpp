@@ -40,6 +40,13 @@ Replica::Replica(Environment environment, std::string node_id, ChunkStore& chunk
   maintain_metadata();
 }
 
+void Replica::add_method_handler(const std::string& method, Transport::Handler handler) {
+  environment.transport.set_method_handler(method, [this, handler](std::string request) {
+    if (!is_loaded()) return make_ready_future<Result<std::string>>(make_no_map_error());
+    return handler(std::move(request));
+  });
+}
+
 Future<Status> Replica::await_job(uint64_t incarnation, Future<Status> job) {
   const Status status = co_await job;
   co_return status ? check_incarnation(incarnation) : status;

@@ -37,6 +37,9 @@ class Replica {
     });
   }
 
+  /// The same for a handler that parses the request itself.
+  void add_method_handler(const std::string& method, Transport::Handler handler);
+
   /// Like ChunkStore's, but also fail if the disk was reset while the job was pending.
   Future<Status> run_write(ChunkStore::WriteJob job);
   Future<Status> run_read(ChunkStore::ReadJob job);

@@ -18,7 +18,8 @@ class ReplicatedStoreNode final : public StoreNode {
   ReplicatedStoreNode(Environment environment, cluster::NodeDirectory& directory,
                       ChunkStore& chunk_store, StoreOptions options)
       : transport_(environment, directory.get_self().id()),
-        replica_(transport_.get_environment(), directory.get_self().id(), chunk_store, options),
+        fence_cache_(chunk_store),
+        replica_(transport_.get_environment(), directory.get_self().id(), fence_cache_, options),
         change_feed_(replica_, directory),
         synchronizer_(replica_, repairer_),
         reporter_(replica_, repairer_, synchronizer_, directory.get_self()),
@@ -78,9 +79,10 @@ class ReplicatedStoreNode final : public StoreNode {
 
  private:
   StoreTransport transport_;
+  FenceCache fence_cache_;
   Replica replica_;
   BlobService blob_service_{replica_};
-  FenceService fence_service_{replica_};
+  FenceService fence_service_{replica_, fence_cache_};
   ChangeFeed change_feed_;
   ArchiveQueueService archive_queue_service_{replica_, change_feed_};
   ComparisonService comparison_service_{replica_};

@@ -179,9 +179,14 @@ BlobKeys list_blobs(DiskReader& reader, TakeId take_id, BlobKey first_key) {
   return keys;
 }
 
-pb::TakeState read_state(DiskReader& reader, TakeId take_id) {
+std::optional<pb::TakeState> find_state(DiskReader& reader, TakeId take_id) {
   const auto bytes = reader.read_record(make_take_key(TakeIndex::kStates, take_id));
-  return bytes ? parse_state(*bytes) : make_take_message<pb::TakeState>(take_id);
+  return bytes ? std::optional(parse_state(*bytes)) : std::nullopt;
+}
+
+pb::TakeState read_state(DiskReader& reader, TakeId take_id) {
+  std::optional<pb::TakeState> state = find_state(reader, take_id);
+  return state ? std::move(*state) : make_take_message<pb::TakeState>(take_id);
 }
 
 std::optional<std::string> read_intact_blob(DiskReader& reader, TakeId take_id, BlobKey key) {
@@ -350,12 +355,12 @@ void write_take_blob(DiskTransaction& transaction, const pb::TakeState& state, B
   if (is_readable(state)) set_mark(transaction, TakeIndex::kUnrevised, take_id, true);
 }
 
-bool append_chunk(DiskTransaction& transaction, const pb::Chunk& chunk) {
+bool append_chunk(DiskTransaction& transaction, const pb::Chunk& chunk, std::string_view blob) {
   const TakeId take_id{chunk.room_id(), chunk.take_number()};
   const BlobKey key{chunk.segment(), chunk.block_index(), chunk.id()};
   if (chunk.users().empty() &&
       transaction.read_record(make_take_key(TakeIndex::kOpen, take_id)) == "") {
-    transaction.write_blob(make_disk_key(take_id, key), chunk.blob());
+    transaction.write_blob(make_disk_key(take_id, key), blob);
     return true;
   }
   if (read_state(transaction, take_id).archive().is_frozen()) return false;
@@ -363,7 +368,7 @@ bool append_chunk(DiskTransaction& transaction, const pb::Chunk& chunk) {
   *state.mutable_users() = chunk.users();
   state = apply_state(transaction, state);
   if (state.is_deleted()) return false;
-  write_take_blob(transaction, state, key, chunk.blob());
+  write_take_blob(transaction, state, key, blob);
   return true;
 }
 

@@ -50,6 +50,7 @@ std::vector<pb::TakeState> list_range_states(DiskReader& reader, std::string_vie
 std::vector<std::string> list_sort_keys(DiskReader& reader, const pb::ListTakesRequest& request);
 BlobKeys list_blobs(DiskReader& reader, TakeId take_id, BlobKey first_key = {});
 
+std::optional<pb::TakeState> find_state(DiskReader& reader, TakeId take_id);
 /// An unknown take is open.
 pb::TakeState read_state(DiskReader& reader, TakeId take_id);
 std::optional<std::string> read_intact_blob(DiskReader& reader, TakeId take_id, BlobKey key);
@@ -96,7 +97,7 @@ bool reconcile_blobs(DiskTransaction& transaction, const pb::TakeState& state);
 void write_take_blob(DiskTransaction& transaction, const pb::TakeState& state, BlobKey key,
                      std::string_view blob);
 
-/// Returns false, and writes nothing, if the take is deleted or frozen.
-bool append_chunk(DiskTransaction& transaction, const pb::Chunk& chunk);
+/// Returns false, and writes nothing, if the take is deleted or frozen. Ignores chunk.blob().
+bool append_chunk(DiskTransaction& transaction, const pb::Chunk& chunk, std::string_view blob);
 
 }  // namespace cuckoo::store
