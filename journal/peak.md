@@ -248,3 +248,9 @@ The second was meant to be 1/10: its counts were doubled by mistake.
   frames were never acknowledged. Halving the singers per load machine avoided it; the clients have no remedy.
 - **`timeliness` needs hosts that do not stall.** Early mixing absorbs 4 ms more, and these hosts stall for up to 24 ms.
 - **A pooled p99 depends on the worst load machine** while each has over 1% of the clients. Over 100 would be needed at 1/10.
+
+## Mixers with two cores
+
+**Question, written before the runs.** One machine holds about 8,000 singers, with one etcd client pool per mixer and no network between the nodes. Do more singers than that
+reach the stores, through a mixer crash, a slow store and a lost rack, while all mixers share one etcd? Does the final stop of all rooms still overload an etcd that lacks a member?
+The first size is a fifteenth of the peak, on 20 machines beside etcd's three. A fifth follows only once that has passed the checks of order, alignment, saving and admission.
