@@ -1,16 +1,30 @@
-# CHECK-12: `mix_complete` and `seek_position` fail on starved mixers
+# CHECK-12: `mix_complete`, `all_saved` and `seek_position` fail on starved mixers
 
-**Found by.** Capacity runs on real processes (measured, one run each).
+**Found by.** Capacity runs on real processes (measured, one run each), whose output was not kept.
 
 | Run | Violations |
 |---|---|
 | Two runs with writer threads on a shared machine, one at 35% steal time, while mixers refused rooms | 2 and 4 of `mix_complete`: one frame that reached the mixer 3.5 ms before its deadline, by the harness's estimate |
-| 4697f9e3, `worst-case.toml` at 700 seats, and at 900 with AF_XDP; calibrated limits were about 530 and 700 | 10,230 and 238 of `mix_complete` |
-| 4697f9e3, `reference.toml` at 830 seats | 485 of `mix_complete`, and 3,014 of `seek_position`, with commands that arrived 4.6 s after they took effect |
+| 4697f9e3, `worst-case.toml` at 700 seats, and at 900 with AF_XDP; calibrated limits were about 530 and 700 | 10,230 and 238 of `mix_complete`; `all_saved` with sockets |
+| 4697f9e3, `reference.toml` at 830 seats | 485 of `mix_complete`, `all_saved`, and 3,014 of `seek_position`, with commands that arrived 4.6 s after they took effect |
 
-The saturated runs with sockets also failed `all_saved`, and so did one invalid run of `reference.toml` at 810 seats on later code. Their output was not kept, so it is not known whether frames were only saved late.
+**Repeated** with `reference.toml` at dea5c342 on an Intel Xeon, with the histories kept (measured, one run each).
 
-**Guesses, not tested.** The harness takes a packet's arrival from its send time, which a stalled sender makes wrong. A saturated mixer's socket buffer drops packets that count as arrived.
-A client that hears of a seek late sings on at the old position, which `CUCKOO_EVENT_LATE_COMMAND` reports.
+| Mixers, seat limit | The killed mixer | Frames saved | `mix_complete` | `seek_position` |
+|---|---|---|---|---|
+| 3, 1,300 | Stays down | All 6,820,843 | Passed | Passed |
+| 2, 2,400 | Stays down | 2.6 of 23.7 million | Passed, 69 million cases | Passed |
+| 2, 2,200 | Returns after 20 s | All 6,602,170, read back with their hashes; p50 22 s | 22 violations | Passed |
 
-**Next.** Repeat the third run with taps and keep its history. No test shows this bug.
+**`all_saved`: late, not lost.** A saturated mix thread takes 90% of its core, which leaves the writer and the control thread about 5% each. The mixer then
+acknowledges almost nothing and times out on commands, so the clients keep their frames. In the second run the overload never ended, because the stops could not be served either.
+In the third, every frame was saved once half of the rooms had moved. The second run's disks were not read.
+
+**`mix_complete`: [MISS-80](bug-MISS-80-paused-standby-has-late-clock.md).** The eight reported examples are in two rooms. In the one examined, they were in a backup mix of a standby that was new to the room.
+The starved primary's first sync had left its clock 2.36 s late: it sent tick 2466 when the room was at 2584. Until the first beacon it dropped frames as too early, so its next mix
+concealed them. The primary's mix of that tick had them all.
+
+**Wrong guesses.** That the harness misjudged arrival times, or that a socket dropped packets. The probe on that core saw 48 ms of stalls in the whole run.
+
+**`seek_position` did not recur.** By reading the code, a successor must keep a position to which it consented, and announces it only when its claim commits.
+A starved control thread makes that late, which members see as `CUCKOO_EVENT_LATE_COMMAND`. That explanation is not tested.
