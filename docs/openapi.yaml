@@ -444,7 +444,7 @@ paths:
   /v1/takes/{take_id}/links:
     post:
       operationId: create_link
-      summary: Sign an expiring link to the take
+      summary: Sign a link to the take
       parameters:
         - $ref: "#/components/parameters/TakeId"
       requestBody:
@@ -453,6 +453,74 @@ paths:
         "201":
           description: Created
           content: {application/json: {schema: {$ref: "#/components/schemas/Link"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/takes/{take_id}/link:
+    get:
+      operationId: get_link
+      summary: Show what the link allows, and the take's current versions
+      security: [LinkToken: []]
+      parameters:
+        - $ref: "#/components/parameters/TakeId"
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {$ref: "#/components/schemas/LinkDescription"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/takes/{take_id}/revocations:
+    post:
+      operationId: revoke_links
+      summary: Revoke one link of a finished take, or all of them
+      parameters:
+        - $ref: "#/components/parameters/TakeId"
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/Revocation"}}}
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {$ref: "#/components/schemas/Empty"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/takes/{take_id}/song:
+    get:
+      operationId: get_take_song
+      summary: Show the title and lyrics of the take's song
+      security: [ApiKey: [], LinkToken: []]
+      parameters:
+        - $ref: "#/components/parameters/TakeId"
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {$ref: "#/components/schemas/TakeSong"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/takes/{take_id}/saved-mix:
+    get:
+      operationId: get_saved_mix
+      summary: Show the mix that the take's renditions have
+      security: [ApiKey: [], LinkToken: []]
+      parameters:
+        - $ref: "#/components/parameters/TakeId"
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {$ref: "#/components/schemas/SavedMix"}}}
+        default: {$ref: "#/components/responses/Error"}
+    put:
+      operationId: save_mix
+      summary: Replace that mix. A link needs its participant_token
+      security: [ApiKey: [], LinkToken: []]
+      parameters:
+        - $ref: "#/components/parameters/TakeId"
+        - name: If-Match
+          in: header
+          description: The etag of the mix to replace. If another one is saved, the status is 412.
+          schema: {type: string}
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/Mix"}}}
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {$ref: "#/components/schemas/SavedMix"}}}
         default: {$ref: "#/components/responses/Error"}
   /v1/takes/{take_id}/mix:
     get:
@@ -1317,14 +1385,82 @@ components:
       type: object
       properties:
         expires_in_s: {type: integer, minimum: 1, maximum: 2592000, default: 86400}
+        is_permanent: {type: boolean, description: Excludes expires_in_s.}
+        is_limited_to_mix: {type: boolean, description: "It opens renditions, but no stem and no other mix."}
+        user_id: {type: string, description: The singer who gets a participant_token. Only with the API key.}
     Link:
       type: object
-      required: [token, expires_unix_ms, share_path, mix_path]
+      required: [token, share_path, mix_path, rendition_path]
       properties:
         token: {type: string}
-        expires_unix_ms: {type: integer, format: int64}
+        expires_unix_ms: {type: integer, format: int64, description: Absent only with is_permanent.}
         share_path: {type: string}
-        mix_path: {type: string}
+        mix_path: {type: string, description: Equals rendition_path with is_limited_to_mix.}
+        rendition_path: {type: string}
+        participant_token: {type: string, description: "For a singer: a token that also saves the mix."}
+        edit_path: {type: string, description: share_path with participant_token in its fragment.}
+    LinkDescription:
+      type: object
+      required: [is_limited_to_mix, manifest_revision, saved_mix]
+      properties:
+        is_limited_to_mix: {type: boolean}
+        expires_unix_ms: {type: integer, format: int64}
+        member_id: {type: integer, description: "Present if the token may save the mix, as this singer."}
+        manifest_revision: {type: integer}
+        saved_mix: {$ref: "#/components/schemas/SavedMix"}
+    Revocation:
+      type: object
+      description: Has exactly one field.
+      properties:
+        token: {type: string, description: A link's token or participant_token. Both are revoked.}
+        revokes_all: {type: boolean}
+    Mix:
+      type: object
+      description: An absent field is automatic. The sum is normalized, so only the differences of gains matter.
+      properties:
+        backing_gain_db: {type: number, minimum: -120, maximum: 40}
+        singers: {type: array, items: {$ref: "#/components/schemas/SingerMix"}}
+        trim_start_ms: {type: integer, description: A song position.}
+        trim_end_ms: {type: integer, description: A song position.}
+        fade_in_ms: {type: integer, minimum: 0, maximum: 30000}
+        fade_out_ms: {type: integer, minimum: 0, maximum: 30000}
+    SingerMix:
+      type: object
+      required: [member_id]
+      properties:
+        member_id: {type: integer}
+        gain_db: {type: number, minimum: -120, maximum: 40, description: -120 is silent.}
+        pan: {type: number, minimum: -1, maximum: 1, description: -1 is left.}
+        offset_ms: {type: integer, minimum: -1000, maximum: 1000, description: Positive delays the singer.}
+        passes:
+          type: array
+          description: A later choice takes precedence.
+          maxItems: 32
+          items: {$ref: "#/components/schemas/PassChoice"}
+    PassChoice:
+      type: object
+      required: [segment]
+      properties:
+        segment: {type: integer}
+        start_ms: {type: integer}
+        end_ms: {type: integer}
+    SavedMix:
+      type: object
+      required: [mix, etag]
+      properties:
+        mix: {$ref: "#/components/schemas/Mix"}
+        etag: {type: string, description: As in the ETag header.}
+    TakeSong:
+      type: object
+      description: The fields of StoredSong. Unless the song is stored, all but id are empty.
+      required: [id, title]
+      properties:
+        id: {type: string}
+        track_hash: {type: string}
+        frame_count: {type: integer}
+        title: {type: string}
+        track_bytes: {type: integer}
+        lyrics: {$ref: "#/components/schemas/StoredSong/properties/lyrics"}
     TakePeaks:
       type: object
       required: [stems]

@@ -1,11 +1,13 @@
 #include "archive/archive.h"
 
+#include "archive/annotation_files.h"
 #include "archive/archived_takes.h"
 #include "archive/archiver.h"
 #include "cluster/keys.h"
 #include "store/client/blob_format.h"
 #include "store/client/concurrency.h"
 #include "store/client/take_addition.h"
+#include "store/client/take_annotations.h"
 #include "store/client/take_reads.h"
 
 namespace cuckoo::archive {
@@ -26,6 +28,7 @@ class LayeredClient final : public ArchivingClient {
                 store::StoreClient& stores, objects::ObjectStore& bucket, ArchiveOptions options)
       : environment_(environment),
         stores_(stores),
+        bucket_(bucket),
         catalog_(stores.get_catalog()),
         guard_(environment, catalog_, bucket),
         reader_(bucket),
@@ -51,6 +54,33 @@ class LayeredClient final : public ArchivingClient {
         [=, this](const pb::TakeState& state) {
           return archived_takes_.read_stem(state, request);
         });
+  }
+
+  Future<Result<store::TakeVersion>> get_take_version(TakeId take_id) override {
+    const Result<QuorumState> current = co_await read_checked_state(take_id);
+    if (!current) co_return current.error();
+    if (!is_left_to_archive(*current)) co_return store::make_take_version(current->state);
+    co_return co_await archived_takes_.get_version(current->state);
+  }
+
+  // The bucket always gets the update, so it does not matter whether the take moves meanwhile.
+  Future<Status> annotate_take(TakeId take_id, pb::TakeAnnotations update) override {
+    const Result<QuorumState> current = co_await read_checked_state(take_id);
+    if (!current) co_return current.error();
+    Status status;
+    if (is_left_to_archive(*current)) {
+      const auto version = co_await archived_takes_.get_version(current->state);
+      if (!version) co_return version.error();
+    } else {
+      if (!store::is_readable(current->state)) co_return store::make_no_take_error(take_id);
+      status = co_await catalog_.write_state(store::annotate_state(current->state, update));
+    }
+    if (status) status = co_await guard_.confirm_identity();
+    if (!status) co_return store::to_unknown_outcome(status.error());
+    const auto written = co_await write_annotations(
+        bucket_, take_id, store::merge_annotations(current->state.annotations(), update));
+    if (written.has_error(ErrorCode::kNotFound)) co_return written.error();
+    co_return written ? Status() : store::to_unknown_outcome(written.error());
   }
 
   Future<Status> add_to_take(const store::TakeAddition& addition) override {
@@ -175,8 +205,9 @@ class LayeredClient final : public ArchivingClient {
   [[nodiscard]] ArchiveStatus get_archive_status() const override { return archiver_.get_status(); }
 
  private:
-  /// Gives the stores the removals that only the archive has, and returns the state with them. A
-  /// replica can have lost a removal only if it has opened its files since the take was sealed.
+  /// Gives the stores the removals and annotations that only the archive has, and returns the state
+  /// with them. A replica can have lost one only if it has opened its files since the take was
+  /// sealed.
   Future<Result<QuorumState>> read_checked_state(TakeId take_id) {
     Result<QuorumState> current = co_await catalog_.read_confirmed_state(take_id);
     if (!current || !store::is_readable(current->state)) co_return current;
@@ -192,8 +223,12 @@ class LayeredClient final : public ArchivingClient {
     removals.set_is_deleted(listing->is_deleted);
     removals.mutable_erased_member_ids()->Assign(listing->erased_member_ids.begin(),
                                                  listing->erased_member_ids.end());
-    const pb::TakeState merged = store::merge_states(state, removals);
-    if (!store::has_new_removal(state, merged)) co_return current;
+    Result<pb::TakeAnnotations> annotations = pb::TakeAnnotations();
+    if (!listing->is_deleted) annotations = co_await archived_takes_.get_annotations(*listing);
+    if (!annotations) co_return has_intact_replica ? current : annotations.error();
+    const pb::TakeState merged =
+        store::annotate_state(store::merge_states(state, removals), *annotations);
+    if (store::get_visible_version(state) == store::get_visible_version(merged)) co_return current;
     const Status status = co_await catalog_.write_state(merged);
     if (!status) co_return status.error();
     current->state = merged;
@@ -343,6 +378,7 @@ class LayeredClient final : public ArchivingClient {
 
   Environment environment_;
   store::StoreClient& stores_;
+  objects::ObjectStore& bucket_;
   store::TakeCatalog& catalog_;
   ArchiveGuard guard_;
   ArchiveReader reader_;

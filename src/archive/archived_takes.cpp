@@ -2,8 +2,10 @@
 
 #include <fmt/format.h>
 
+#include "archive/annotation_files.h"
 #include "archive/stem_part.h"
 #include "cluster/feed_events.h"
+#include "store/client/take_annotations.h"
 #include "store/replica/completeness.h"
 #include "store/replica/manifest_builder.h"
 #include "store/replica/member_quota.h"
@@ -56,11 +58,13 @@ void describe_member(const pb::Manifest& manifest, const pb::Participant& partic
 ArchivedTakes::ArchivedTakes(Environment environment, objects::ObjectStore& bucket,
                              ArchiveGuard& guard)
     : environment_(environment),
+      bucket_(bucket),
       guard_(guard),
       reader_(bucket),
       writer_(environment.scheduler, bucket),
       revisions_(environment.scheduler, [](const RevisionPointer&) { return 0; }),
-      parts_(environment.scheduler, [](const auto& part) { return part->payloads().size(); }) {}
+      parts_(environment.scheduler, [](const auto& part) { return part->payloads().size(); }),
+      annotations_(environment.scheduler, [](const pb::TakeAnnotations&) { return 0; }) {}
 
 Future<Result<TakeListing>> ArchivedTakes::list_take(pb::TakeState state) {
   const Status status = co_await guard_.confirm_identity();
@@ -94,6 +98,24 @@ Future<Result<T>> ArchivedTakes::retry_with_listing(
         (!has_conflict && !result.has_error(ErrorCode::kDataLoss)))
       co_return std::move(result);
   }
+}
+
+Future<Result<pb::TakeAnnotations>> ArchivedTakes::get_annotations(const TakeListing& listing) {
+  if (listing.annotation_numbers.empty())
+    return make_ready_future<Result<pb::TakeAnnotations>>(pb::TakeAnnotations());
+  return annotations_.get_or_render(
+      fmt::format("{} {}", format_take_id(listing.take_id), *listing.annotation_numbers.rbegin()),
+      [] { return false; }, [&](const auto&) { return read_annotations(bucket_, listing); });
+}
+
+Future<Result<store::TakeVersion>> ArchivedTakes::get_version(pb::TakeState state) {
+  const auto attempt = [&](TakeListing listing) -> Future<Result<store::TakeVersion>> {
+    const Result<pb::TakeAnnotations> annotations = co_await get_annotations(listing);
+    if (!annotations) co_return annotations.error();
+    co_return store::TakeVersion{*listing.revisions.rbegin(), 0, listing.erased_member_ids.size(),
+                                 store::merge_annotations(state.annotations(), *annotations)};
+  };
+  co_return co_await retry_with_listing<store::TakeVersion>(state, attempt);
 }
 
 Future<Result<ArchivedTakes::RevisionPointer>> ArchivedTakes::load_revision(TakeListing listing,

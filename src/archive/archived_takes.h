@@ -18,6 +18,8 @@ class ArchivedTakes {
 
   /// Includes the erasures of `state`. Fails with kDataLoss if a moved take is missing.
   Future<Result<TakeListing>> list_take(pb::TakeState state);
+  Future<Result<store::TakeVersion>> get_version(pb::TakeState state);
+  Future<Result<pb::TakeAnnotations>> get_annotations(const TakeListing& listing);
   Future<Result<RevisionPointer>> get_revision(pb::TakeState state, uint32_t number);
   Future<Result<pb::StemPage>> read_stem(pb::TakeState state, pb::ReadStemRequest request);
   /// Writes the next revision, unless the addition changes nothing.
@@ -35,11 +37,13 @@ class ArchivedTakes {
   Future<Status> revise_take(TakeListing listing, pb::Participant participant, pb::StemPage frames);
 
   Environment environment_;
+  objects::ObjectStore& bucket_;
   ArchiveGuard& guard_;
   ArchiveReader reader_;
   ArchiveWriter writer_;
   coordinator::RenderCache<RevisionPointer> revisions_;
   coordinator::RenderCache<std::shared_ptr<const pb::StemPage>> parts_;
+  coordinator::RenderCache<pb::TakeAnnotations> annotations_;
 };
 
 }  // namespace cuckoo::archive

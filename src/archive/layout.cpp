@@ -71,6 +71,10 @@ std::string make_revision_file(uint32_t revision) {
   return fmt::format("revision-{:010}.json", revision);
 }
 
+std::string make_annotations_file(uint32_t number) {
+  return fmt::format("annotations-{:010}.json", number);
+}
+
 std::string make_member_file(MemberId member_id, std::string_view content,
                              std::string_view extension) {
   return fmt::format("member-{}-{}.{}", member_id, hash_content(content), extension);
@@ -91,13 +95,16 @@ void TakeListing::add_file(std::string file) {
   if (const auto revision = parse_field(file, "revision-", '.');
       revision && file == make_revision_file(*revision))
     revisions.insert(*revision);
+  if (const auto number = parse_field(file, "annotations-", '.');
+      number && file == make_annotations_file(*number))
+    annotation_numbers.insert(*number);
   files.insert(std::move(file));
 }
 
 bool TakeListing::is_masked(const std::string& file) const {
   const std::optional<MemberId> member_id = parse_member_file(file);
   if (member_id) return is_deleted || erased_member_ids.contains(*member_id);
-  return is_deleted && file.starts_with("revision-");
+  return is_deleted && (file.starts_with("revision-") || file.starts_with("annotations-"));
 }
 
 TakeId IndexEntry::get_take_id() const {

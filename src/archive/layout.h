@@ -28,6 +28,7 @@ std::optional<TakeId> parse_take_key(std::string_view key);
 inline const std::string kTombstoneFile = "tombstone";
 std::string make_erasure_file(MemberId member_id);
 std::string make_revision_file(uint32_t revision);
+std::string make_annotations_file(uint32_t number);
 /// The name includes the SHA-256 of `content`.
 std::string make_member_file(MemberId member_id, std::string_view content,
                              std::string_view extension);
@@ -46,6 +47,7 @@ struct TakeListing {
   std::set<uint32_t> revisions;
   std::set<MemberId> erased_member_ids;
   bool is_deleted = false;
+  std::set<uint32_t> annotation_numbers;
 };
 
 /// An empty object that lists a take under a user, or under store::kAllUsersHash.

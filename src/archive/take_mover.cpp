@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include "archive/annotation_files.h"
 #include "store/client/blob_format.h"
 #include "store/client/take_reads.h"
 
@@ -151,6 +152,14 @@ Future<Result<pb::TakeState>> TakeMover::copy_take_files(QuorumState current, Ta
   update.mutable_erased_member_ids()->Assign(recorded->erased_member_ids.begin(),
                                              recorded->erased_member_ids.end());
   update.set_is_deleted(recorded->is_deleted);
+  if (later->state.has_annotations() && !recorded->is_deleted) {
+    auto annotations =
+        co_await write_annotations(bucket_, listing.take_id, later->state.annotations());
+    if (!annotations) co_return annotations.error();
+    *update.mutable_annotations() = *annotations;
+    annotations->clear_mix();
+    *update.mutable_archive()->mutable_annotations() = *annotations;
+  }
   pb::TakeState state = store::merge_states(later->state, update);
   if (list_removals(state).is_deleted) {
     state.mutable_archive()->set_has_tombstone(true);

@@ -10,7 +10,10 @@ namespace cuckoo::archive {
 class TakeMover {
  public:
   TakeMover(store::TakeCatalog& catalog, objects::ObjectStore& bucket)
-      : catalog_(catalog), reader_(bucket), writer_(catalog.get_environment().scheduler, bucket) {}
+      : catalog_(catalog),
+        bucket_(bucket),
+        reader_(bucket),
+        writer_(catalog.get_environment().scheduler, bucket) {}
 
   /// Gives the archive the revisions and removals that it lacks, and records that on the stores.
   /// Returns the take's state.
@@ -35,6 +38,7 @@ class TakeMover {
   Future<Status> finalize_take(store::QuorumState current);
 
   store::TakeCatalog& catalog_;
+  objects::ObjectStore& bucket_;
   ArchiveReader reader_;
   ArchiveWriter writer_;
   uint64_t copied_revision_count_ = 0;

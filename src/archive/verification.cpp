@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include "archive/annotation_files.h"
 #include "archive/archive_guard.h"
 #include "archive/archive_writer.h"
 #include "store/client/blob_format.h"
@@ -13,7 +14,7 @@ namespace {
 constexpr size_t kVerificationConcurrency = 16;
 
 /// Counts an intact take in `report`.
-Future<Status> verify_listed_take(ArchiveReader& reader, TakeListing listing,
+Future<Status> verify_listed_take(objects::ObjectStore& bucket, TakeListing listing,
                                   VerificationReport& report) {
   if (listing.is_deleted || listing.revisions.empty()) {
     ++(listing.is_deleted ? report.deleted_take_count : report.unfinished_take_count);
@@ -28,6 +29,9 @@ Future<Status> verify_listed_take(ArchiveReader& reader, TakeListing listing,
     }
     ++expected_number;
   }
+  const auto annotations = co_await read_annotations(bucket, listing);
+  if (!annotations && !annotations.has_error(ErrorCode::kNotFound)) co_return annotations.error();
+  ArchiveReader reader(bucket);
   const auto manifests = co_await reader.verify_take(listing);
   if (!manifests) co_return manifests.error();
   ++report.intact_take_count;
@@ -52,13 +56,13 @@ Future<Result<VerificationReport>> verify_archive(Scheduler& scheduler,
   ArchiveWriter writer(scheduler, bucket);
   VerificationReport report;
   const auto check_take = [&](TakeListing listing) -> Future<Status> {
-    Status status = co_await verify_listed_take(reader, listing, report);
+    Status status = co_await verify_listed_take(bucket, listing, report);
     if (status.has_error(ErrorCode::kDataLoss)) {
       // A removal can have purged files since they were listed.
       const Result<TakeListing> later_listing = co_await reader.list_take(listing.take_id);
       if (!later_listing) co_return later_listing.error();
       listing = *later_listing;
-      status = co_await verify_listed_take(reader, listing, report);
+      status = co_await verify_listed_take(bucket, listing, report);
     }
     if (status.has_error(ErrorCode::kDataLoss)) {
       ++report.damaged_take_count;

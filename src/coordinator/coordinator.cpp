@@ -10,9 +10,13 @@
 #include "coordinator/downloads/download_api.h"
 #include "coordinator/downloads/take_api.h"
 #include "coordinator/http/cluster_api.h"
+#include "coordinator/http/link_target.h"
 #include "coordinator/http/request_forwarder.h"
 #include "coordinator/rooms/invitation_api.h"
 #include "coordinator/rooms/room_api.h"
+#include "coordinator/sharing/link_api.h"
+#include "coordinator/sharing/saved_mix_api.h"
+#include "coordinator/sharing/share_page.h"
 #include "coordinator/songs/song_api.h"
 #include "coordinator/uploads/upload_api.h"
 #include "coordinator/webhooks/webhook_sender.h"
@@ -66,8 +70,12 @@ class CoordinatorService final : public Coordinator {
                   monitor_, feed_),
         member_reader_(confirmation_.get_environment()),
         invitation_api_(confirmation_.get_environment(), authenticator_, room_api_, member_reader_),
-        take_api_(environment.scheduler, authenticator_, room_eraser_, *store_, take_reader_,
-                  member_reader_),
+        take_api_(environment.scheduler, room_eraser_, *store_, take_reader_),
+        link_access_(environment.scheduler, take_reader_, options.cdn_max_age),
+        link_api_(environment, authenticator_, *store_, take_reader_, member_reader_,
+                  annotation_queue_),
+        saved_mix_api_(environment.scheduler, *store_, take_reader_, annotation_queue_),
+        share_page_(environment.scheduler, authenticator_, link_access_, take_reader_, options),
         download_api_(environment.scheduler, take_reader_, std::move(options.render_workers)),
         song_api_(options.object_store, download_api_, member_reader_),
         upload_api_(environment.scheduler, confirmation_, take_reader_, *store_, room_router_,
@@ -77,6 +85,10 @@ class CoordinatorService final : public Coordinator {
     room_api_.add_routes(api_router_);
     invitation_api_.add_routes(api_router_);
     take_api_.add_routes(api_router_);
+    link_api_.add_routes(api_router_);
+    saved_mix_api_.add_routes(api_router_);
+    share_page_.add_routes(api_router_);
+    api_router_.set_link_server(std::bind_front(&LinkAccess::serve_request, &link_access_));
     download_api_.add_routes(api_router_);
     song_api_.add_routes(api_router_);
     upload_api_.add_routes(api_router_);
@@ -99,7 +111,7 @@ class CoordinatorService final : public Coordinator {
         status ? dispatch_request(std::move(request))
                : make_ready_future(api::make_error_response(status.error()));
     http::Response response = co_await reply;
-    response.headers["cache-control"] = "no-store";
+    response.headers.try_emplace("cache-control", "no-store");
     response.headers["x-content-type-options"] = "nosniff";
     co_return std::move(response);
   }
@@ -149,17 +161,23 @@ class CoordinatorService final : public Coordinator {
     return limiter_.is_overloaded() || room_router_.is_overloaded();
   }
 
+  Future<http::Response> serve_asset(web::Asset asset, std::string target) {
+    // Apart from the share page's preview tags, the pages hold no data: they send the API key or a
+    // link's token with each API request.
+    http::Response response{.headers = {{"content-type", std::string(asset.content_type)},
+                                        {"content-security-policy", "frame-ancestors 'none'"},
+                                        {"referrer-policy", "no-referrer"}},
+                            .body = std::string(asset.body)};
+    if (target.starts_with("/share?")) response.body = co_await share_page_.render_page(target);
+    co_return response;
+  }
+
   Future<http::Response> dispatch_request(http::Request request) {
+    request.target = remove_tracking_parameters(request.target);
     const auto asset =
         web::find_asset(std::string_view(request.target).substr(0, request.target.find('?')));
-    if (asset && (request.method == "GET" || request.method == "HEAD")) {
-      // The pages hold no data: they send the API key or a link's token with each API request.
-      return make_ready_future(
-          http::Response{.headers = {{"content-type", std::string(asset->content_type)},
-                                     {"content-security-policy", "frame-ancestors 'none'"},
-                                     {"referrer-policy", "no-referrer"}},
-                         .body = std::string(asset->body)});
-    }
+    if (asset && (request.method == "GET" || request.method == "HEAD"))
+      return serve_asset(*asset, request.target);
     Result<api::Target> target = api::parse_target(request.target);
     if (!target) return make_ready_future(api::make_error_response(target.error()));
     return api_router_.handle_request(std::move(request), std::move(*target));
@@ -192,6 +210,11 @@ class CoordinatorService final : public Coordinator {
   MemberReader member_reader_;
   InvitationApi invitation_api_;
   TakeApi take_api_;
+  AnnotationQueue annotation_queue_;
+  LinkAccess link_access_;
+  LinkApi link_api_;
+  SavedMixApi saved_mix_api_;
+  SharePage share_page_;
   DownloadApi download_api_;
   SongApi song_api_;
   UploadApi upload_api_;

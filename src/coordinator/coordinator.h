@@ -39,6 +39,13 @@ struct CoordinatorOptions {
   /// If set, finished takes go to `object_store`.
   std::optional<archive::ArchiveOptions> archive;
   std::vector<WebhookEndpoint> webhooks;
+  /// Where listeners reach the API, for a link's preview tags. Can be empty.
+  std::string public_url;
+  /// How long caches may keep the responses to link URLs that name a revision or version. A CDN
+  /// then serves popular takes without the coordinators. It is off because deletion, erasure and
+  /// revocation take effect only after this time: set it if that is acceptable, and the
+  /// coordinators' bandwidth is the limit. See journal/sharing-reads.md.
+  Duration cdn_max_age = 0s;
 };
 
 /// Serves the HTTP API and recovers rooms that lost all their mixers. It keeps only caches, so any

@@ -42,9 +42,18 @@ TEST_F(CoordinatorTest, EachCredentialOpensOnlyItsOwnRoutes) {
   EXPECT_EQ(send_member_command(ticket), 200);
 }
 
+pb::LinkClaims make_link_claims(TakeId take_id, int64_t expires_unix_ms) {
+  pb::LinkClaims claims;
+  claims.set_room_id(take_id.room_id);
+  claims.set_take_number(take_id.number);
+  claims.set_expires_unix_ms(expires_unix_ms);
+  return claims;
+}
+
 TEST_F(CoordinatorTest, LinkOpensOneTakeUntilItExpires) {
   const Authenticator authenticator(app, {.cluster_secret = {1}});
-  const std::string token = authenticator.issue_link({5, 6}, to_unix_ms(app.get_wall_time() + 1h));
+  const std::string token =
+      authenticator.issue_link(make_link_claims({5, 6}, to_unix_ms(app.get_wall_time() + 1h)));
   EXPECT_TRUE(authenticator.verify_link(token, {5, 6}));
   EXPECT_TRUE(authenticator.verify_link(token, {5, 7}).has_error(ErrorCode::kPermissionDenied));
   EXPECT_FALSE(Authenticator(app, {.cluster_secret = {2}}).verify_link(token, {5, 6}));
@@ -58,7 +67,8 @@ TEST_F(CoordinatorTest, CredentialsOfThePreviousSecretStayValid) {
   const std::string ticket = create_ticket(create_room().room_id(), "ana");
   EXPECT_TRUE(rotated.verify_ticket({{"authorization", "Bearer " + ticket}}));
   const Authenticator previous(app, {.cluster_secret = {1}});
-  EXPECT_TRUE(rotated.verify_link(previous.issue_link({5, 6}, INT64_MAX), {5, 6}));
+  EXPECT_TRUE(
+      rotated.verify_link(previous.issue_link(make_link_claims({5, 6}, INT64_MAX)), {5, 6}));
 }
 
 TEST_F(CoordinatorTest, FloodingMemberDoesNotRateLimitOthers) {
@@ -143,7 +153,7 @@ TEST_F(CoordinatorTest, OpenApiFileListsExactlyTheServedRoutes) {
   std::ifstream specification("docs/openapi.yaml");
   std::set<std::string> documented_routes;
   const std::map<std::string, std::string> methods = {
-      {"    get:", "GET"}, {"    post:", "POST"}, {"    delete:", "DELETE"}};
+      {"    get:", "GET"}, {"    post:", "POST"}, {"    put:", "PUT"}, {"    delete:", "DELETE"}};
   for (std::string line, path; std::getline(specification, line);) {
     if (line.starts_with("  /")) path = line.substr(1, line.size() - 2);
     if (methods.contains(line)) documented_routes.insert(methods.at(line) + path);

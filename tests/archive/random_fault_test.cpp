@@ -3,6 +3,7 @@
 #include "archive/layout.h"
 #include "store/client/take_state.h"
 #include "tests/archive/archive_cluster.h"
+#include "tests/store/annotation_history.h"
 
 namespace cuckoo::archive {
 namespace {
@@ -18,10 +19,14 @@ class ArchiveFaultRun {
     cluster_.start_coordinators(options_);
   }
 
+  /// Also saves mixes and revokes links, beside all other calls.
+  void enable_annotations() { annotates_takes_ = true; }
+
   void run_rounds() {
     for (int round = 0; round < 40 && !testing::Test::HasFailure(); ++round) {
       if (draw_index(2) == 0) inject_fault();
       run_operation();
+      if (annotates_takes_) start_annotation_calls();
       // Short delays hit the steps of a move, which begin once a second.
       cluster_.run_for(Duration(draw_index((draw_index(2) == 0 ? 50ms : 2000ms) / 1ns)));
       for (Take& take : takes_) {
@@ -42,6 +47,8 @@ class ArchiveFaultRun {
     uint32_t next_frame_index = 20;
     /// Member 1's stem, by revision.
     std::map<uint32_t, std::string> stem_hashes;
+    std::shared_ptr<store::AnnotationHistory> annotations =
+        std::make_shared<store::AnnotationHistory>(id);
   };
 
   size_t draw_index(size_t count) { return cluster_.get_random().draw_index(count); }
@@ -77,6 +84,12 @@ class ArchiveFaultRun {
       default:
         faults = {};
     }
+  }
+
+  void start_annotation_calls() {
+    const Take& take = takes_[takes_.size() - 1 - draw_index(1 + draw_index(takes_.size()))];
+    for (size_t call_count = draw_index(5); call_count != 0; --call_count)
+      take.annotations->start_random_call(cluster_.get_client(), cluster_.get_random());
   }
 
   void run_operation() {
@@ -126,6 +139,9 @@ class ArchiveFaultRun {
     cluster_.bucket.faults = {};
     // Outlasts the delayed writes. A restart forgets the delays of the retries.
     cluster_.run_for(40s);
+    for (const Take& take : takes_) {
+      while (take.annotations->has_pending_call()) cluster_.run_for(1s);
+    }
     cluster_.advance_coordinator_clocks(9 * 24h);
     cluster_.start_coordinators(options_);
     std::vector<TakeId> take_ids;
@@ -145,6 +161,8 @@ class ArchiveFaultRun {
         if (take.deletion >= Removal::kObserved) continue;
         ++kept_count;
         ASSERT_TRUE(cluster->verify_take(take.id));
+        if (!annotates_takes_) continue;
+        ASSERT_TRUE(cluster->wait_for(take.annotations->check_read(cluster->get_client())));
       }
       const auto page = cluster->wait_for(cluster->get_client().list_user_takes("user-1", "", 100));
       EXPECT_EQ(page->manifests.size(), kept_count);
@@ -163,10 +181,19 @@ class ArchiveFaultRun {
   const size_t target_index_;
   harness::SimulatedDisk::Image old_image_;
   std::vector<Take> takes_;
+  bool annotates_takes_ = false;
 };
 
 TEST(SlowArchiveFaults, LoseNothingAndBringNothingBack) {
   store::run_seeds("1-12", [](uint64_t seed) { ArchiveFaultRun(seed).run_rounds(); });
+}
+
+TEST(SlowArchiveFaults, LoseNoAnnotation) {
+  store::run_seeds("1-6", [](uint64_t seed) {
+    ArchiveFaultRun run(seed);
+    run.enable_annotations();
+    run.run_rounds();
+  });
 }
 
 }  // namespace

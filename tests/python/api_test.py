@@ -16,6 +16,7 @@ from typing import Any
 from invitation_checks import check_guests, check_invite_command
 from local_cluster import OPERATIONS, SPECIFICATION, start_cluster, wait_until
 from protocol_client import capture_pb2
+from sharing_checks import check_sharing
 from singing import join_room, run_clients
 from song_checks import check_songs
 
@@ -39,6 +40,7 @@ class ApiTest(unittest.TestCase):
         self.call_api("send_command", {"kind": "close"}, room_id=self.room_id)
         self.check_events(cursor)
         self.check_link_hides_user_ids()
+        check_sharing(self, self.cluster, self.take_id)
         self.check_erasure()
         self.check_user_id_is_gone(cursor)
         check_invite_command(self, self.cluster)

@@ -5,6 +5,7 @@
 #include <cmath>
 #include <sstream>
 
+#include "tests/store/annotation_history.h"
 #include "tests/store/store_cluster.h"
 
 namespace cuckoo::store {
@@ -29,6 +30,9 @@ bool has_frame(const pb::Manifest& manifest, const FrameId& frame) {
 class RandomFaultRun {
  public:
   RandomFaultRun(uint64_t seed, StoreOptions options) : cluster_(3 + seed % 3, seed, options) {}
+
+  /// Also saves mixes and revokes links of the finished takes.
+  void enable_annotations() { annotates_takes_ = true; }
 
   void run_rounds() {
     for (int round = 0; round < kRoundCount && !testing::Test::HasFailure(); ++round) {
@@ -77,6 +81,7 @@ class RandomFaultRun {
     std::vector<Future<>> seals;
     std::optional<Future<Result<pb::Manifest>>> first_read;
     std::optional<Future<Status>> deletion;
+    std::shared_ptr<AnnotationHistory> annotations = std::make_shared<AnnotationHistory>(id);
   };
 
   uint32_t draw_index(size_t count) { return cluster_.get_random().draw_index(count); }
@@ -113,6 +118,11 @@ class RandomFaultRun {
       take.first_read = cluster_.get_client().get_manifest(take.id);
       if (draw_index(10) == 0) take.deletion = delete_take(take.id);
     }
+    // Bursts make the calls overlap.
+    if (!annotates_takes_ || recoveries_.empty() || !take.first_read || draw_index(100) != 0)
+      return;
+    for (uint32_t call_count = 1 + draw_index(4); call_count != 0; --call_count)
+      take.annotations->start_random_call(cluster_.get_client(), cluster_.get_random());
   }
 
   Future<Status> delete_take(TakeId take_id) {
@@ -241,7 +251,12 @@ class RandomFaultRun {
       ASSERT_TRUE(std::ranges::all_of(take.seals, &Future<>::is_ready)) << format_take_id(take.id);
     }
     ASSERT_TRUE(cluster_.wait_until_settled());
+    const auto has_pending_call = [](const Take& take) {
+      return take.annotations->has_pending_call();
+    };
+    while (std::ranges::any_of(takes_, has_pending_call)) cluster_.run_for(1s);
     for (Take& take : std::exchange(takes_, {})) verify_take(take);
+    EXPECT_EQ(annotation_count_ != 0, annotates_takes_);
     EXPECT_TRUE(cluster_.has_three_copies());
     EXPECT_EQ(cluster_.count_copies().size(), readable_frame_count_);
   }
@@ -256,6 +271,10 @@ class RandomFaultRun {
       return;
     }
     ASSERT_TRUE(cluster_.verify_take(take.id));
+    annotation_count_ += take.annotations->get_acknowledged_count();
+    if (annotates_takes_) {
+      ASSERT_TRUE(cluster_.wait_for(take.annotations->check_read(cluster_.get_client())));
+    }
     const auto manifest = cluster_.wait_for(cluster_.get_client().get_manifest(take.id));
     for (const pb::Stem& stem : manifest->stems()) readable_frame_count_ += stem.frame_count();
     if (first_manifest) {
@@ -279,6 +298,8 @@ class RandomFaultRun {
   /// Replaces the drawn delay of recoveries while an outage starts.
   std::optional<Duration> outage_duration_;
   size_t readable_frame_count_ = 0;
+  bool annotates_takes_ = false;
+  size_t annotation_count_ = 0;
 };
 
 Duration get_absent_timeout(uint64_t seed) { return seed % 2 == 0 ? 15s : 5s; }
@@ -287,6 +308,14 @@ TEST(SlowRandomFaults, LoseNoSavedFrame) {
   run_seeds("1-6", [](uint64_t seed) {
     RandomFaultRun(seed, {.absent_timeout = get_absent_timeout(seed), .scrub_interval = 2s})
         .run_rounds();
+  });
+}
+
+TEST(SlowRandomFaults, LoseNoAnnotation) {
+  run_seeds("1-4", [](uint64_t seed) {
+    RandomFaultRun run(seed, {.absent_timeout = get_absent_timeout(seed), .scrub_interval = 2s});
+    run.enable_annotations();
+    run.run_rounds();
   });
 }
 

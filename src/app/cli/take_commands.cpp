@@ -90,13 +90,53 @@ void register_link_command(CLI::App& take, Context& context) {
           std::string_view origin = connection.config.coordinators.front();
           if (origin.ends_with('/')) origin.remove_suffix(1);
           fmt::print("{}{}\n", origin, link.share_path());
+          if (link.has_edit_path()) fmt::print("{}{}\n", origin, link.edit_path());
         });
   };
-  add_take_id_command(take, context, "link", "Print a link that plays the take in a browser",
-                      create_link)
-      .add_option_function<uint32_t>(
-          "--expires-in-s", [body](uint32_t seconds) { body->set_expires_in_s(seconds); },
-          "How long the link is valid (default: 24 hours; at most 30 days)");
+  CLI::App& command = add_take_id_command(
+      take, context, "link", "Print a link that plays the take in a browser", create_link);
+  CLI::Option* expiry = command.add_option_function<uint32_t>(
+      "--expires-in-s", [body](uint32_t seconds) { body->set_expires_in_s(seconds); },
+      "How long the link is valid (default: 24 hours; at most 30 days)");
+  command
+      .add_flag_callback(
+          "--permanent", [body] { body->set_is_permanent(true); },
+          "The link is valid until it is revoked")
+      ->excludes(expiry);
+  command.add_flag_callback(
+      "--mix-only", [body] { body->set_is_limited_to_mix(true); },
+      "The link opens the rendition, and no stem");
+  command.add_option_function<std::string>(
+      "--editor", [body](const std::string& user_id) { body->set_user_id(user_id); },
+      "Also print a link with which the singer with this user id can save the mix");
+}
+
+/// `link` is a URL with the parameter `token`, or that token.
+std::string extract_link_token(std::string_view link) {
+  constexpr std::string_view kParameter = "token=";
+  if (const size_t offset = link.find(kParameter); offset != std::string_view::npos)
+    link.remove_prefix(offset + kParameter.size());
+  return std::string(link.substr(0, link.find_first_of("?&#")));
+}
+
+void register_revoke_command(CLI::App& take, Context& context) {
+  const auto body = std::make_shared<api::Revocation>();
+  const auto revoke_links = [body](const ApiConnection& connection, TakeId take_id) {
+    return connection.print_reply(
+        connection.client.revoke_links(take_id, *body), [&](const pb::Empty&) {
+          fmt::print("revoked {} of take {}\n", body->revokes_all() ? "all links" : "the link",
+                     format_take_id(take_id));
+        });
+  };
+  CLI::App& links =
+      *add_take_id_command(take, context, "revoke", "Revoke a take's links", revoke_links)
+           .add_option_group("Links")
+           ->require_option(1);
+  links.add_option_function<std::string>(
+      "--link", [body](const std::string& link) { body->set_token(extract_link_token(link)); },
+      "The URL or token of the link to revoke");
+  links.add_flag_callback(
+      "--all", [body] { body->set_revokes_all(true); }, "Revoke every link that exists now");
 }
 
 Status erase_user_data(const ApiConnection& connection, const std::string& user_id) {
@@ -151,6 +191,7 @@ void register_take_commands(CLI::App& app, Context& context) {
   add_take_id_command(take, context, "show", "Show a take's state and singers", show_take);
   register_take_export_command(take, context);
   register_link_command(take, context);
+  register_revoke_command(take, context);
   add_take_id_command(take, context, "delete", "Delete a finished take permanently", delete_take);
   register_user_commands(app, context);
 }

@@ -59,6 +59,8 @@ struct NodeConfig {
   uint32_t max_overrun_s = 3600;
   std::vector<std::string> allowed_origins;
   std::filesystem::path webhook_dir;
+  std::string public_url;
+  uint32_t cdn_max_age_s = 0;
   std::filesystem::path objects_dir;
   bool objects_dir_is_durable = false;
   std::string s3_url;

@@ -55,6 +55,11 @@ class CoordinatorService final : public Service {
     auto webhooks = load_webhook_endpoints(loop, context.config.webhook_dir);
     if (!webhooks) return webhooks.error();
     options.webhooks = std::move(*webhooks);
+    options.public_url = context.config.public_url;
+    if (!options.public_url.empty() && !options.public_url.starts_with("https://") &&
+        !options.public_url.starts_with("http://"))
+      return config::make_setting_error("public_url", "must start with https:// or http://");
+    options.cdn_max_age = context.config.cdn_max_age_s * 1s;
     auto object_store = config::open_object_store(loop, context.config);
     if (!object_store) return object_store.error();
     object_store_ = std::move(*object_store);

@@ -185,6 +185,14 @@ Future<Result<api::Link>> ApiClient::create_link(TakeId take_id, const api::NewL
                                    kStorePolicy);
 }
 
+Future<Result<pb::Empty>> ApiClient::revoke_links(TakeId take_id,
+                                                  const api::Revocation& revocation) {
+  // An attempt that outlasts a successful one could revoke a link that is created after the call.
+  return pool_.call_api<pb::Empty>(
+      make_post_request(get_take_path(take_id) + "/revocations", revocation),
+      {.hedge_delay = 15s, .timeout = 60s});
+}
+
 Future<Result<pb::Empty>> ApiClient::delete_take(TakeId take_id) {
   return pool_.call_api<pb::Empty>({.method = "DELETE", .target = get_take_path(take_id)},
                                    kStorePolicy);

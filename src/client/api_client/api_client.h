@@ -4,6 +4,7 @@
 #include "base/random.h"
 #include "client/api_client/coordinator_pool.h"
 #include "protocol/api/api.pb.h"
+#include "protocol/api/sharing.pb.h"
 
 namespace cuckoo::api_client {
 
@@ -55,6 +56,7 @@ class ApiClient {
   Future<Result<api::FramePage>> read_frames(TakeId take_id, MemberId member_id,
                                              const api::FrameRun& run, uint32_t revision = 0);
   Future<Result<api::Link>> create_link(TakeId take_id, const api::NewLink& link);
+  Future<Result<pb::Empty>> revoke_links(TakeId take_id, const api::Revocation& revocation);
   Future<Result<pb::Empty>> delete_take(TakeId take_id);
   Future<Result<api::Erasure>> erase_user(const std::string& user_id);
 

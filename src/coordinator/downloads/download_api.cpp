@@ -137,11 +137,11 @@ void DownloadApi::add_routes(ApiRouter& router) {
 
 Future<Result<api::Take>> DownloadApi::admit_download(const ApiRequest& request) {
   // Read for every request, so that the cache never serves a deleted take or an erased stem.
-  Result<api::Take> take = co_await reader_.get_finished_take(request.take_id, request.revision,
-                                                              RangeListing::kComplete);
+  const Result<SnapshotPointer> snapshot = co_await reader_.get_snapshot(request);
+  if (!snapshot) co_return snapshot.error();
   const Status capacity = queue_.check_capacity();
-  if (take && !capacity) co_return capacity.error();
-  co_return std::move(take);
+  if (!capacity) co_return capacity.error();
+  co_return (*snapshot)->take;
 }
 
 ApiReply DownloadApi::get_audio(bool is_stem, ApiRequest request) {

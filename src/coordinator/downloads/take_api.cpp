@@ -9,8 +9,6 @@
 namespace cuckoo::coordinator {
 namespace {
 
-constexpr int64_t kDefaultLinkSeconds = 24h / 1s;
-constexpr int64_t kMaxLinkSeconds = 30 * 24h / 1s;
 constexpr int64_t kMaxFramesPerRead = 3000;
 /// Bounds what raw reads take from the stores and from the event loop.
 constexpr size_t kMaxConcurrentFrameReads = 8;
@@ -23,27 +21,13 @@ Result<http::Response> make_frames_response(const ApiRequest& request, Result<st
                         .body = std::move(*page)};
 }
 
-/// A link to a take that is recording would outlast the guest's removal from that take.
-Status check_guest_link(const pb::RoomRecord& record, const pb::TicketClaims& ticket,
-                        TakeId take_id) {
-  if (ticket.invitation_id() == 0 || take_id.room_id != ticket.room_id())
-    return Error{ErrorCode::kPermissionDenied,
-                 "only a guest of the take's room may ask for a link"};
-  if (take_id.number == record.state().take_number() || take_id.number > record.state().sequence())
-    return Error{ErrorCode::kConflict, "the take has not been stopped"};
-  return {};
-}
-
 }  // namespace
 
-TakeApi::TakeApi(Scheduler& scheduler, const Authenticator& authenticator, RoomEraser& room_eraser,
-                 store::StoreClient& store, TakeReader& reader, MemberReader& member_reader)
-    : scheduler_(scheduler),
-      authenticator_(authenticator),
-      room_eraser_(room_eraser),
+TakeApi::TakeApi(Scheduler& scheduler, RoomEraser& room_eraser, store::StoreClient& store,
+                 TakeReader& reader)
+    : room_eraser_(room_eraser),
       store_(store),
       reader_(reader),
-      member_reader_(member_reader),
       frame_reads_(scheduler, kMaxConcurrentFrameReads) {}
 
 void TakeApi::add_routes(ApiRouter& router) {
@@ -61,14 +45,8 @@ void TakeApi::add_routes(ApiRouter& router) {
                     "/v1/takes/{take_id}",
                     bind(&TakeApi::get_take),
                     {"revision"},
-                    Access::kApiKeyOrLink});
+                    Access::kApiKeyOrAnyLink});
   router.add_route({"DELETE", "/v1/takes/{take_id}", bind(&TakeApi::delete_take)});
-  router.add_route({"POST", "/v1/takes/{take_id}/links", bind(&TakeApi::create_link)});
-  router.add_route({"POST",
-                    "/v1/member/takes/{take_id}/links",
-                    bind(&TakeApi::create_link),
-                    {},
-                    Access::kTicket});
   router.add_route({"GET",
                     "/v1/takes/{take_id}/frames",
                     bind(&TakeApi::list_frames),
@@ -107,10 +85,13 @@ ApiReply TakeApi::list_finished_takes(ApiRequest request) {
 }
 
 ApiReply TakeApi::get_take(ApiRequest request) {
-  Result<api::Take> take =
-      co_await reader_.get_take(request.take_id, request.revision, RangeListing::kComplete);
+  auto pending_take =
+      request.take_snapshot
+          ? make_ready_future<Result<api::Take>>(request.take_snapshot->take)
+          : reader_.get_take(request.take_id, request.revision, RangeListing::kComplete);
+  Result<api::Take> take = co_await pending_take;
   if (!take) co_return take.error();
-  if (request.query.contains("token")) redact_for_link(*take->mutable_description());
+  if (request.link) redact_for_link(*take->mutable_description());
   co_return api::make_json_response(*take);
 }
 
@@ -154,31 +135,6 @@ ApiReply TakeApi::read_frames(ApiRequest request) {
         co_await reader_.get_finished_take(request.take_id, request.revision);
     if (!take) co_return take.error();
   }
-}
-
-ApiReply TakeApi::create_link(ApiRequest request) {
-  const auto body = request.parse_body<api::NewLink>();
-  if (!body) co_return body.error();
-  const Result<int64_t> seconds = check_range(
-      "expires_in_s", body->has_expires_in_s() ? body->expires_in_s() : kDefaultLinkSeconds, 1,
-      kMaxLinkSeconds);
-  if (!seconds) co_return seconds.error();
-  if (request.ticket) {
-    const Result<pb::RoomRecord> record = co_await member_reader_.read_room(*request.ticket);
-    const Status status =
-        record ? check_guest_link(*record, *request.ticket, request.take_id) : record.error();
-    if (!status) co_return status.error();
-  }
-  const Result<api::Take> take = co_await reader_.get_take(request.take_id);
-  if (!take) co_return take.error();
-  if (request.ticket && take->description().stop_sequence() <= request.ticket->issued_sequence())
-    co_return Error{ErrorCode::kPermissionDenied, "the take had ended before the guest came"};
-  api::Link link;
-  link.set_expires_unix_ms(to_unix_ms(scheduler_.get_wall_time() + *seconds * 1s));
-  link.set_token(authenticator_.issue_link(request.take_id, link.expires_unix_ms()));
-  link.set_share_path(fmt::format("/share?take={}&token={}", take->take_id(), link.token()));
-  link.set_mix_path(fmt::format("/v1/takes/{}/mix?token={}", take->take_id(), link.token()));
-  co_return api::make_json_response(link, 201);
 }
 
 ApiReply TakeApi::erase_user(ApiRequest request) {

@@ -3,16 +3,15 @@
 #include "base/semaphore.h"
 #include "coordinator/downloads/take_reader.h"
 #include "coordinator/http/api_router.h"
-#include "coordinator/rooms/member_reader.h"
 #include "coordinator/rooms/room_eraser.h"
 
 namespace cuckoo::coordinator {
 
-/// The routes for takes, their frames and their links, and for users' data.
+/// The routes for takes and their frames, and for users' data.
 class TakeApi {
  public:
-  TakeApi(Scheduler& scheduler, const Authenticator& authenticator, RoomEraser& room_eraser,
-          store::StoreClient& store, TakeReader& reader, MemberReader& member_reader);
+  TakeApi(Scheduler& scheduler, RoomEraser& room_eraser, store::StoreClient& store,
+          TakeReader& reader);
 
   void add_routes(ApiRouter& router);
 
@@ -24,15 +23,11 @@ class TakeApi {
   ApiReply delete_take(ApiRequest request);
   ApiReply list_frames(ApiRequest request);
   ApiReply read_frames(ApiRequest request);
-  ApiReply create_link(ApiRequest request);
   ApiReply erase_user(ApiRequest request);
 
-  const Scheduler& scheduler_;
-  const Authenticator& authenticator_;
   RoomEraser& room_eraser_;
   store::StoreClient& store_;
   TakeReader& reader_;
-  MemberReader& member_reader_;
   Semaphore frame_reads_;
 };
 

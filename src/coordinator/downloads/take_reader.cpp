@@ -95,7 +95,10 @@ TakeReader::TakeReader(Scheduler& scheduler, cluster::KeyValueStore& key_value_s
     : scheduler_(scheduler),
       key_value_store_(key_value_store),
       store_(store),
-      scanned_stems_(scheduler, [](const std::string& bytes) { return bytes.size(); }) {}
+      scanned_stems_(scheduler, [](const std::string& bytes) { return bytes.size(); }),
+      snapshots_(scheduler, store, [this](TakeId take_id, uint32_t revision) {
+        return read_sealed_take(take_id, revision, RangeListing::kComplete);
+      }) {}
 
 Future<Result<std::string>> TakeReader::scan_stem(TakeId take_id, uint32_t revision,
                                                   MemberId member_id) {
@@ -200,6 +203,21 @@ Future<Result<api::Take>> TakeReader::get_finished_take(TakeId take_id, uint32_t
   co_return Error{ErrorCode::kConflict,
                   fmt::format("take {} is not finished: its state is {}", take->take_id(),
                               api::format_enum(take->state()))};
+}
+
+Future<Result<SnapshotPointer>> TakeReader::get_snapshot(TakeId take_id, uint32_t revision) {
+  const Result<SnapshotPointer> snapshot = co_await snapshots_.get_snapshot(take_id, revision);
+  if (!snapshot.has_error(ErrorCode::kNotFound)) co_return snapshot;
+  // The take can be open, or have finished since the read.
+  const Result<api::Take> take = co_await get_finished_take(take_id, revision);
+  if (!take) co_return take.error();
+  co_return co_await snapshots_.get_snapshot(take_id, revision);
+}
+
+Future<Result<SnapshotPointer>> TakeReader::get_snapshot(const ApiRequest& request) {
+  if (request.take_snapshot)
+    return make_ready_future<Result<SnapshotPointer>>(request.take_snapshot);
+  return get_snapshot(request.take_id, request.revision);
 }
 
 Future<Result<api::TakePage>> TakeReader::list_room_takes(RoomId room_id, std::string page_token,

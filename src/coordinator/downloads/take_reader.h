@@ -1,11 +1,14 @@
 #pragma once
 
 #include "coordinator/downloads/render_cache.h"
+#include "coordinator/downloads/take_snapshots.h"
 #include "coordinator/export/export.h"
 #include "protocol/api/api.pb.h"
 #include "store/client/store_client.h"
 
 namespace cuckoo::coordinator {
+
+struct ApiRequest;
 
 Result<api::FramePage> parse_frame_page(const Result<std::string>& bytes);
 
@@ -25,6 +28,11 @@ class TakeReader {
   Future<Result<api::Take>> get_finished_take(TakeId take_id,
                                               uint32_t revision = store::kNewestRevision,
                                               RangeListing listing = RangeListing::kAsStored);
+
+  /// Like get_finished_take(), and as current, but cheap enough for every range request.
+  Future<Result<SnapshotPointer>> get_snapshot(TakeId take_id, uint32_t revision);
+  /// Returns the one that was read for the request's link, if there is one.
+  Future<Result<SnapshotPointer>> get_snapshot(const ApiRequest& request);
 
   /// Oldest first. Open takes do not count toward `limit`.
   Future<Result<api::TakePage>> list_room_takes(RoomId room_id, std::string page_token,
@@ -51,6 +59,7 @@ class TakeReader {
   store::StoreClient& store_;
   /// Results of scan_stem(), by the stem's hash.
   RenderCache<std::string> scanned_stems_;
+  TakeSnapshots snapshots_;
 };
 
 }  // namespace cuckoo::coordinator

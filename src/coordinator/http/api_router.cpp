@@ -44,7 +44,7 @@ Status bind_placeholder(const std::string& name, const std::string& text, ApiReq
 }
 
 Status check_query_names(const Route& route, ApiRequest& request) {
-  if (route.access == Access::kApiKeyOrLink && request.query.contains("token")) {
+  if (request.link) {
     // Messengers and mail services append their own parameters to a link.
     std::erase_if(request.query, [&](const auto& entry) {
       return entry.first != "token" && std::ranges::count(route.query_names, entry.first) == 0;
@@ -172,7 +172,8 @@ ApiReply ApiRouter::call_handler(const Route& route, ApiRequest request) {
   Status status;
   if (needs_confirmation) status = co_await confirmation_.confirm_etcd();
   if (!status) co_return status.error();
-  ApiReply reply = route.handler(std::move(request));
+  ApiReply reply =
+      request.link ? link_server_(route, std::move(request)) : route.handler(std::move(request));
   Result<http::Response> response = co_await reply;
   // The handler can have been the first to reach a backup.
   if (needs_confirmation && response) status = co_await confirmation_.confirm_etcd();
@@ -187,11 +188,12 @@ Future<http::Response> ApiRouter::run_handler(Entry& entry, Result<ApiRequest> r
   if (!request) {
     result = request.error();
   } else if (const Preconditions preconditions(request->http);
-             auto refusal = preconditions.check_request()) {
+             auto refusal =
+                 entry.route.checks_preconditions ? std::nullopt : preconditions.check_request()) {
     result = std::move(*refusal);
   } else {
     const bool has_api_key = !request->ticket && !request->upload_claims &&
-                             !request->invitation_claims && !request->query.contains("token");
+                             !request->invitation_claims && !request->link;
     const auto forwarded =
         entry.route.needs_index && forwarder_ ? forwarder_(request->http) : std::nullopt;
     ApiReply reply = forwarded ? *forwarded : call_handler(entry.route, std::move(*request));
@@ -254,8 +256,15 @@ Result<ApiRequest> ApiRouter::prepare_request(const Entry& entry, http::Request 
 }
 
 Status ApiRouter::authenticate_request(Access access, ApiRequest& request) const {
-  if (access == Access::kApiKeyOrLink && request.query.contains("token")) {
-    return authenticator_.verify_link(request.get_text("token"), request.take_id);
+  if (access == Access::kAnyLink ||
+      ((access == Access::kApiKeyOrLink || access == Access::kApiKeyOrAnyLink) &&
+       request.query.contains("token"))) {
+    const Status status =
+        assign_result(authenticator_.verify_link(request.get_text("token"), request.take_id),
+                      request.link.emplace());
+    if (status && access == Access::kApiKeyOrLink && request.link->is_limited_to_mix())
+      return Error{ErrorCode::kPermissionDenied, "the link is limited to the mix"};
+    return status;
   }
   if (access == Access::kUploadToken) {
     return assign_result(authenticator_.verify_upload_token(request.http.headers),

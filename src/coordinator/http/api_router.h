@@ -10,6 +10,8 @@
 
 namespace cuckoo::coordinator {
 
+struct TakeSnapshot;
+
 inline constexpr size_t kMaxBodyBytes = 16 << 10;
 inline constexpr size_t kMaxIdempotencyKeyBytes = 255;
 
@@ -32,6 +34,9 @@ struct ApiRequest {
   std::optional<pb::TicketClaims> ticket;
   std::optional<pb::UploadClaims> upload_claims;
   std::optional<pb::InvitationClaims> invitation_claims;
+  std::optional<pb::LinkClaims> link;
+  /// Set if the take was read to check `link`. See TakeReader::get_snapshot().
+  std::shared_ptr<const TakeSnapshot> take_snapshot;
   RoomId room_id = 0;  ///< Also set from a ticket or an invitation.
   TakeId take_id;
   uint32_t revision = 0;  ///< Of the take, from the query. 0 stands for the newest.
@@ -63,8 +68,18 @@ struct ApiRequest {
 
 using ApiReply = Future<Result<http::Response>>;
 
-/// With kCommandTicket, the room's primary checks the ticket's expiry.
-enum class Access { kApiKey, kTicket, kCommandTicket, kApiKeyOrLink, kUploadToken, kInvitation };
+/// With kCommandTicket, the room's primary checks the ticket's expiry. kApiKeyOrLink refuses a link
+/// that is limited to the mix.
+enum class Access {
+  kApiKey,
+  kTicket,
+  kCommandTicket,
+  kApiKeyOrLink,
+  kApiKeyOrAnyLink,
+  kAnyLink,
+  kUploadToken,
+  kInvitation
+};
 
 struct Route {
   std::string method;
@@ -82,6 +97,8 @@ struct Route {
   bool reports_staleness = false;
   /// As has_audio_body, for http::kLyricsContentType.
   bool has_lyrics_body = false;
+  /// The handler evaluates If-Match, although the method is not GET.
+  bool checks_preconditions = false;
 };
 
 /// Matches, authenticates and counts API requests, and turns errors into responses.
@@ -97,9 +114,13 @@ class ApiRouter {
   /// Returns an indexer's reply, or nothing if this coordinator is to answer the request.
   using Forwarder = std::function<std::optional<ApiReply>(const http::Request&)>;
 
-  /// These two are not callable once requests are handled.
+  /// Calls the route's handler for a request with a link, unless that is revoked.
+  using LinkServer = std::function<ApiReply(const Route&, ApiRequest)>;
+
+  /// These three are not callable once requests are handled.
   void add_route(Route route);
   void set_forwarder(Forwarder forwarder) { forwarder_ = std::move(forwarder); }
+  void set_link_server(LinkServer server) { link_server_ = std::move(server); }
   Future<http::Response> handle_request(http::Request request, api::Target target);
   void collect_metrics(Metrics& metrics) const;
 
@@ -130,6 +151,7 @@ class ApiRouter {
   cluster::EtcdConfirmation& confirmation_;
   std::vector<Entry> entries_;
   Forwarder forwarder_;
+  LinkServer link_server_;
 };
 
 }  // namespace cuckoo::coordinator

@@ -40,11 +40,7 @@ std::string Authenticator::issue_invitation(const pb::InvitationClaims& claims) 
   return protocol::sign_token(secrets_.front(), kInvitationLabel, claims.SerializeAsString());
 }
 
-std::string Authenticator::issue_link(TakeId take_id, int64_t expires_unix_ms) const {
-  pb::LinkClaims claims;
-  claims.set_room_id(take_id.room_id);
-  claims.set_take_number(take_id.number);
-  claims.set_expires_unix_ms(expires_unix_ms);
+std::string Authenticator::issue_link(const pb::LinkClaims& claims) const {
   return protocol::sign_token(secrets_.front(), kLinkLabel, claims.SerializeAsString());
 }
 
@@ -89,18 +85,23 @@ Result<pb::InvitationClaims> Authenticator::verify_invitation(const http::Header
   return claims;
 }
 
-Status Authenticator::verify_link(std::string_view token, TakeId take_id) const {
+Result<pb::LinkClaims> Authenticator::parse_link(std::string_view token, TakeId take_id) const {
   pb::LinkClaims claims;
   if (!parse_token(kLinkLabel, token, claims)) {
     return Error{ErrorCode::kUnauthenticated, "the link's token was not issued by this cluster"};
   }
-  if (to_unix_ms(scheduler_.get_wall_time()) >= claims.expires_unix_ms()) {
-    return Error{ErrorCode::kUnauthenticated, "the link has expired"};
-  }
   if (TakeId{claims.room_id(), claims.take_number()} != take_id) {
     return Error{ErrorCode::kPermissionDenied, "the link is for another take"};
   }
-  return {};
+  if (claims.id() == 0) claims.set_id(claims.expires_unix_ms());
+  return claims;
+}
+
+Result<pb::LinkClaims> Authenticator::verify_link(std::string_view token, TakeId take_id) const {
+  Result<pb::LinkClaims> claims = parse_link(token, take_id);
+  if (claims && to_unix_ms(scheduler_.get_wall_time()) >= claims->expires_unix_ms())
+    return Error{ErrorCode::kUnauthenticated, "the link has expired"};
+  return claims;
 }
 
 Result<pb::UploadClaims> Authenticator::verify_upload_token(const http::Headers& headers) const {

@@ -9,6 +9,8 @@
 
 namespace cuckoo::coordinator {
 
+inline constexpr int64_t kPermanentLinkExpiry = INT64_MAX;
+
 /// Issues and verifies the API's credentials: the API key, tickets, invitations, take links and
 /// upload tokens.
 class Authenticator {
@@ -17,7 +19,7 @@ class Authenticator {
 
   [[nodiscard]] std::string issue_ticket(const pb::TicketClaims& claims) const;
   [[nodiscard]] std::string issue_invitation(const pb::InvitationClaims& claims) const;
-  [[nodiscard]] std::string issue_link(TakeId take_id, int64_t expires_unix_ms) const;
+  [[nodiscard]] std::string issue_link(const pb::LinkClaims& claims) const;
   /// The token does not expire: each take limits the stamps and the period that it covers.
   [[nodiscard]] std::string issue_upload_token(const pb::TicketClaims& ticket, uint64_t instance_id,
                                                WallTime clock_origin) const;
@@ -28,7 +30,9 @@ class Authenticator {
   /// Does not check whether it is revoked.
   Result<pb::InvitationClaims> verify_invitation(const http::Headers& headers) const;
   /// Fails with kPermissionDenied if the link is valid, but for another take.
-  Status verify_link(std::string_view token, TakeId take_id) const;
+  Result<pb::LinkClaims> parse_link(std::string_view token, TakeId take_id) const;
+  /// Also checks the expiry, but not whether the link is revoked.
+  Result<pb::LinkClaims> verify_link(std::string_view token, TakeId take_id) const;
   Result<pb::UploadClaims> verify_upload_token(const http::Headers& headers) const;
 
  private:

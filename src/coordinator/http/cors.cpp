@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/text.h"
+#include "coordinator/http/link_target.h"
 
 namespace cuckoo::coordinator {
 namespace {
@@ -20,8 +21,10 @@ http::Response make_preflight_response(const http::Request& request) {
 Future<http::Response> add_cors_headers(Future<http::Response> pending_response,
                                         std::string allowed_origin) {
   http::Response response = co_await pending_response;
-  std::string& vary = response.headers["vary"];
-  vary += vary.empty() ? "origin" : ", origin";
+  if (allowed_origin != "*") {
+    std::string& vary = response.headers["vary"];
+    vary += vary.empty() ? "origin" : ", origin";
+  }
   if (allowed_origin.empty()) co_return response;
   response.headers["access-control-allow-origin"] = std::move(allowed_origin);
   response.headers["access-control-expose-headers"] = "*";
@@ -48,12 +51,18 @@ Status check_allowed_origin(std::string_view origin) {
 }
 
 http::Handler add_cors(std::vector<std::string> allowed_origins, http::Handler handler) {
-  if (allowed_origins.empty()) return handler;
   return [allowed_origins = std::move(allowed_origins),
           handler = std::move(handler)](http::Request request) {
     std::string origin = http::get_header(request.headers, "origin");
-    if (std::ranges::count(allowed_origins, origin) + std::ranges::count(allowed_origins, "*") == 0)
+    if (has_link_token(request.target)) {
+      origin = "*";
+    } else if (allowed_origins.empty()) {
+      return handler(std::move(request));
+    } else if (std::ranges::count(allowed_origins, origin) +
+                   std::ranges::count(allowed_origins, "*") ==
+               0) {
       origin.clear();
+    }
     const bool is_preflight = !origin.empty() && request.method == "OPTIONS" &&
                               request.headers.contains("access-control-request-method");
     return add_cors_headers(is_preflight ? make_ready_future(make_preflight_response(request))

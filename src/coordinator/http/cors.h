@@ -10,7 +10,8 @@ namespace cuckoo::coordinator {
 Status check_allowed_origin(std::string_view origin);
 
 /// Returns `handler` with CORS: pages of `allowed_origins` may send any request and read its
-/// response. That grants nothing by itself, because the API uses no cookie.
+/// response, and every page may do so with a link's token. That grants nothing by itself, because
+/// the API uses no cookie.
 http::Handler add_cors(std::vector<std::string> allowed_origins, http::Handler handler);
 
 }  // namespace cuckoo::coordinator

@@ -4,6 +4,8 @@
 
 namespace cuckoo::coordinator {
 
+http::Response make_precondition_failure();
+
 /// The If-Match and If-None-Match headers of a request (RFC 9110, section 13).
 class Preconditions {
  public:
@@ -12,6 +14,9 @@ class Preconditions {
   /// Returns the response to a request that must not reach its handler. Only responses to GET and
   /// HEAD have entity tags, so no tag matches in another method.
   [[nodiscard]] std::optional<http::Response> check_request() const;
+
+  /// True if If-Match is absent or names `etag`.
+  [[nodiscard]] bool is_match(std::string_view etag) const;
 
   /// Returns `response`, or the 412 or 304 that replaces it.
   [[nodiscard]] http::Response check_response(http::Response response) const;

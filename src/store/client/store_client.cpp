@@ -20,6 +20,20 @@ class QuorumStoreClient final : public StoreClient {
     return read_from_replica<pb::Manifest>(take_id, std::move(request));
   }
 
+  Future<Result<TakeVersion>> get_take_version(TakeId take_id) override {
+    const Result<QuorumState> current = co_await catalog_.read_confirmed_state(take_id);
+    if (!current) co_return current.error();
+    co_return make_take_version(current->state);
+  }
+
+  Future<Status> annotate_take(TakeId take_id, pb::TakeAnnotations update) override {
+    const Result<QuorumState> current = co_await catalog_.read_confirmed_state(take_id);
+    if (!current) co_return current.error();
+    if (!is_readable(current->state)) co_return make_unreadable_take_error(current->state);
+    const Status status = co_await catalog_.write_state(annotate_state(current->state, update));
+    co_return status ? status : to_unknown_outcome(status.error());
+  }
+
   Future<Status> add_to_take(const TakeAddition& addition) override {
     return store::add_to_take(catalog_, addition);
   }

@@ -7,6 +7,7 @@
 #include "base/frame.h"
 #include "base/ids.h"
 #include "cluster/environment.h"
+#include "store/client/annotations.pb.h"
 #include "store/client/stem_page.h"
 
 namespace cuckoo::store {
@@ -30,6 +31,15 @@ struct UserErasure {
   bool has_open_take = false;
   /// Stores with quarantined files, which may hold the user's data.
   std::vector<std::string> damaged_store_ids;
+};
+
+/// Changes with everything that readers see of a finished take.
+struct TakeVersion {
+  uint32_t revision = 0;
+  /// 0 for a take that only the archive has.
+  uint64_t manifest_id = 0;
+  size_t erased_member_count = 0;
+  pb::TakeAnnotations annotations;
 };
 
 /// What one member adds to a take, before or after its seal.
@@ -56,6 +66,11 @@ class StoreClient {
   /// Fails with kNotFound if the take is unknown, open or deleted, or has no such revision.
   virtual Future<Result<pb::Manifest>> get_manifest(TakeId take_id,
                                                     uint32_t revision = kNewestRevision) = 0;
+
+  /// Reads no manifest. Fails like get_manifest(). No later call returns an earlier version.
+  virtual Future<Result<TakeVersion>> get_take_version(TakeId take_id) = 0;
+  /// Merges `update` into the annotations of a finished take, on two replicas and in the archive.
+  virtual Future<Status> annotate_take(TakeId take_id, pb::TakeAnnotations update) = 0;
 
   /// Succeeds once two replicas have synced the addition, which then is in the take's first
   /// revision or makes a new one. The take can be in any state, even unknown. The payloads are

@@ -7,6 +7,12 @@
 
 namespace cuckoo::store {
 
+Result<TakeVersion> make_take_version(const pb::TakeState& state) {
+  if (!is_readable(state)) return make_unreadable_take_error(state);
+  return TakeVersion{get_revision(state), state.manifest_id(), get_erased_members(state).size(),
+                     state.annotations()};
+}
+
 pb::ReadStemRequest make_stem_request(MemberId member_id, Stamp first_stamp,
                                       uint32_t max_frame_count, uint32_t revision) {
   pb::ReadStemRequest request;

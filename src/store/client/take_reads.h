@@ -7,6 +7,8 @@
 
 namespace cuckoo::store {
 
+Result<TakeVersion> make_take_version(const pb::TakeState& state);
+
 pb::ReadStemRequest make_stem_request(MemberId member_id, Stamp first_stamp,
                                       uint32_t max_frame_count, uint32_t revision);
 

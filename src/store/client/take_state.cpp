@@ -7,6 +7,7 @@
 
 #include "protocol/crypto.h"
 #include "store/client/blob_format.h"
+#include "store/client/take_annotations.h"
 
 namespace cuckoo::store {
 namespace {
@@ -33,6 +34,16 @@ void merge_erasures(const pb::TakeState& left, const pb::TakeState& right, pb::T
   for (const MemberId member_id : erased_ids) remove_member(*merged.mutable_users(), member_id);
 }
 
+void merge_state_annotations(const pb::TakeState& left, const pb::TakeState& right,
+                             pb::TakeState& merged) {
+  if (left.has_annotations() || right.has_annotations())
+    *merged.mutable_annotations() = merge_annotations(left.annotations(), right.annotations());
+  if (left.archive().has_annotations() || right.archive().has_annotations()) {
+    *merged.mutable_archive()->mutable_annotations() =
+        merge_annotations(left.archive().annotations(), right.archive().annotations());
+  }
+}
+
 /// A deletion outranks a move.
 pb::TakeState merge_into_tombstone(const pb::TakeState& left, const pb::TakeState& right) {
   auto tombstone = make_take_message<pb::TakeState>(to_take_id(left.take()));
@@ -40,6 +51,7 @@ pb::TakeState merge_into_tombstone(const pb::TakeState& left, const pb::TakeStat
   tombstone.set_is_deleted(true);
   if (left.is_deleted() == is_moved(left) && right.is_deleted() == is_moved(right)) {
     merge_erasures(left, right, tombstone);
+    merge_state_annotations(left, right, tombstone);
     tombstone.mutable_archive()->set_is_moved(true);
     // Two lists differ only after a rollback of all replicas, and the archive then has both.
     const auto& left_runs = left.archive().chunks();
@@ -76,6 +88,8 @@ std::optional<pb::ArchiveQueue> find_archive_queue(const pb::TakeState& state) {
   const pb::ArchiveProgress& progress = state.archive();
   if (is_open(state) || progress.has_tombstone()) return std::nullopt;
   if (get_erased_members(state).size() > progress.erasure_count()) return pb::ARCHIVE_QUEUE_CHANGED;
+  if (!includes_annotations(progress.annotations(), state.annotations()))
+    return pb::ARCHIVE_QUEUE_CHANGED;
   if (is_moved(state)) return std::nullopt;
   if (state.is_deleted() || get_revision(state) > progress.revision() || progress.is_frozen())
     return pb::ARCHIVE_QUEUE_CHANGED;
@@ -118,7 +132,14 @@ pb::TakeState merge_states(const pb::TakeState& left, const pb::TakeState& right
   merge_erasures(left, right, merged);
   if (left.has_archive() || right.has_archive())
     *merged.mutable_archive() = merge_progress(left.archive(), right.archive());
+  merge_state_annotations(left, right, merged);
   return merged;
+}
+
+pb::TakeState annotate_state(const pb::TakeState& state, const pb::TakeAnnotations& annotations) {
+  auto update = make_take_message<pb::TakeState>(to_take_id(state.take()));
+  if (annotations.ByteSizeLong() != 0) *update.mutable_annotations() = annotations;
+  return merge_states(state, update);
 }
 
 uint32_t get_fence_number(const CaptureFences& fences, MemberId member_id) {

@@ -47,14 +47,16 @@ inline bool has_new_removal(const pb::TakeState& earlier_state, const pb::TakeSt
 }
 
 /// Equal for a state and a later one unless readers see a difference.
-using VisibleVersion = std::tuple<TakeId, uint64_t, int, bool, bool>;
+using VisibleVersion = std::tuple<TakeId, uint64_t, int, bool, bool, std::string>;
 inline VisibleVersion get_visible_version(const pb::TakeState& state) {
   return {to_take_id(state.take()), state.manifest_id(), state.erased_member_ids_size(),
-          state.is_deleted(), is_moved(state)};
+          state.is_deleted(),       is_moved(state),     state.annotations().SerializeAsString()};
 }
 
 /// Returns the earliest state that is at or past both. Commutative, associative and idempotent.
 pb::TakeState merge_states(const pb::TakeState& left, const pb::TakeState& right);
+/// Returns `state` with `annotations` merged into its own.
+pb::TakeState annotate_state(const pb::TakeState& state, const pb::TakeAnnotations& annotations);
 
 using CaptureFences = google::protobuf::RepeatedPtrField<pb::CaptureFence>;
 /// For a take that admits no more frames. Only a mixer with an outdated record admits any, so this

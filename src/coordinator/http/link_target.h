@@ -1,0 +1,14 @@
+#pragma once
+
+#include <string>
+
+namespace cuckoo::coordinator {
+
+/// True if the request target has the query parameter `token`.
+bool has_link_token(std::string_view target);
+
+/// Returns a target with a link without `fbclid` and `utm_*`. Services append those unescaped, more
+/// than once, or after a second '?', which api::parse_target() would refuse.
+std::string remove_tracking_parameters(std::string_view target);
+
+}  // namespace cuckoo::coordinator

@@ -1,0 +1,75 @@
+#include "store/client/annotation_writes.h"
+#include "store/client/take_annotations.h"
+#include "tests/store/annotation_history.h"
+
+namespace cuckoo::store {
+namespace {
+
+bool accept_any_mix(const std::string& /*mix*/) { return true; }
+
+TEST(Annotations, OverlappingSavesLoseNoUpdate) {
+  StoreCluster cluster;
+  AnnotationHistory history(cluster.record_takes(1)[0]);
+  for (int index = 0; index < 400; ++index) {
+    history.start_random_call(cluster.get_client(), cluster.get_random());
+    cluster.run_for(1ms * cluster.get_random().draw_index(index % 4 == 0 ? 400 : 3));
+  }
+  cluster.run_for(1min);
+  EXPECT_FALSE(history.has_pending_call());
+  EXPECT_GT(history.get_acknowledged_count(), 100);
+  EXPECT_TRUE(cluster.wait_for(history.check_read(cluster.get_client())));
+}
+
+TEST(Annotations, OutlastALossOfEtcdAWipedDiskAndANewRevision) {
+  StoreCluster cluster;
+  StoreClient& client = cluster.get_client();
+  const TakeId take_id = cluster.record_takes(1)[0];
+  cluster.kill_store(0);
+  ASSERT_TRUE(cluster.wait_for(save_mix(client, take_id, "mix", accept_any_mix)));
+  ASSERT_TRUE(cluster.wait_for(revoke_link(client, take_id, 0, 7)));
+  cluster.start_store(0);
+  ASSERT_TRUE(cluster.wait_until_settled());
+  // One at a time, so that finally only copies from the first store are left.
+  for (const size_t index : {1, 2}) {
+    cluster.kill_store(index);
+    cluster.stores[index].disk.wipe_contents();
+    cluster.start_store(index);
+    ASSERT_TRUE(cluster.wait_until_settled());
+  }
+  cluster.replace_etcd();
+  cluster.run_for(1min);
+  ASSERT_TRUE(cluster.upload_range(take_id, 20, 25));
+  cluster.run_for(30s);
+  const Result<TakeVersion> version = cluster.wait_for(client.get_take_version(take_id));
+  ASSERT_TRUE(version);
+  EXPECT_EQ(version->revision, 2);
+  EXPECT_EQ(version->annotations.mix(), "mix");
+  EXPECT_TRUE(is_link_revoked(version->annotations, 0, 7));
+  EXPECT_FALSE(is_link_revoked(version->annotations, 0, 8));
+}
+
+TEST(Annotations, AreRefusedPastTheirLimitsAndForATakeThatIsNotFinished) {
+  StoreCluster cluster;
+  StoreClient& client = cluster.get_client();
+  const TakeId take_id = cluster.record_takes(1)[0];
+  const std::string long_mix(kMaxMixBytes + 1, 'x');
+  EXPECT_TRUE(cluster.wait_for(save_mix(client, take_id, long_mix, accept_any_mix))
+                  .has_error(ErrorCode::kInvalidArgument));
+  for (int link_id = 1; link_id <= kMaxRevokedLinks; ++link_id)
+    ASSERT_TRUE(cluster.wait_for(revoke_link(client, take_id, 0, link_id)));
+  EXPECT_TRUE(cluster.wait_for(revoke_link(client, take_id, 0, 1)));
+  EXPECT_TRUE(
+      cluster.wait_for(revoke_link(client, take_id, 0, 999)).has_error(ErrorCode::kConflict));
+  ASSERT_TRUE(cluster.wait_for(revoke_all_links(client, take_id)));
+  EXPECT_TRUE(cluster.wait_for(revoke_link(client, take_id, 1, 999)));
+
+  ASSERT_TRUE(cluster.wait_for(client.delete_take(take_id)));
+  for (const TakeId other_id : {take_id, cluster.draw_take_id()}) {
+    EXPECT_TRUE(
+        cluster.wait_for(revoke_all_links(client, other_id)).has_error(ErrorCode::kNotFound));
+    EXPECT_FALSE(*cluster.wait_for(client.is_take_open(other_id)));
+  }
+}
+
+}  // namespace
+}  // namespace cuckoo::store
