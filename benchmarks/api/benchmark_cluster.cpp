@@ -24,6 +24,8 @@ BenchmarkCluster::BenchmarkCluster(const BenchmarkClusterOptions& options)
     : processes({.data_directory = options.data_directory,
                  .node_program = platform::get_program_path().parent_path() / "cuckoo",
                  .mixer_count = options.mixer_count,
+                 .store_count = options.store_count,
+                 .coordinator_count = options.coordinator_count,
                  .mixer_thread_count = options.mixer_thread_count,
                  .base_port = options.base_port}) {
   const size_t thread_count = options.mixer_count * options.mixer_thread_count;

@@ -44,6 +44,8 @@ struct BenchmarkClusterOptions {
   /// 0: one per mix thread, up to two thirds of them.
   size_t mixer_core_count = 0;
   size_t mixer_thread_count = 1;
+  size_t coordinator_count = 3;
+  size_t store_count = 3;
   /// 0: any free ports.
   uint16_t base_port = 0;
 };

@@ -150,6 +150,8 @@ int main(int argument_count, char** arguments) try {
   app.add_option("phases", phase_texts, kPhaseHelp)->required();
   app.add_option("--mixers", options.mixer_count, "Default: one per 2,000 rooms, and at least 3");
   app.add_option("--mixer-threads", options.mixer_thread_count)->check(CLI::PositiveNumber);
+  app.add_option("--coordinators", options.coordinator_count)->check(CLI::PositiveNumber);
+  app.add_option("--stores", options.store_count)->check(CLI::PositiveNumber);
   app.add_option("--mixer-cores", options.mixer_core_count,
                  "The allowed cores that the mixers share. Other processes share the rest");
   app.add_option("--base-port", options.base_port, "Default: any free ports");

@@ -2,6 +2,8 @@
 
 #include <cmath>
 
+#include "cluster/commit_merger.h"
+
 namespace cuckoo::cluster {
 namespace {
 
@@ -42,7 +44,7 @@ pb::RelayedTransaction encode_relayed_transaction(const Transaction& transaction
   return request;
 }
 
-Future<Result<pb::RelayedCommitResult>> commit_for_node(KeyValueStore& store,
+Future<Result<pb::RelayedCommitResult>> commit_for_node(std::shared_ptr<CommitMerger> merger,
                                                         const NodeDirectory& directory,
                                                         pb::RelayedTransaction request) {
   if (!directory.is_connected())
@@ -54,7 +56,7 @@ Future<Result<pb::RelayedCommitResult>> commit_for_node(KeyValueStore& store,
     transaction.conditions.push_back({condition.key(), condition.expected_revision()});
   for (pb::RelayedTransaction::Put& put : *request.mutable_puts())
     transaction.puts.push_back({put.key(), std::move(*put.mutable_value()), put.lease_id()});
-  auto commit = store.commit(std::move(transaction));
+  auto commit = merger->commit(std::move(transaction));
   const Result<Revision> revision = co_await commit;
   if (!revision) co_return revision.error();
   result.set_revision(*revision);
@@ -65,7 +67,9 @@ Future<Result<pb::RelayedCommitResult>> commit_for_node(KeyValueStore& store,
 
 void serve_relayed_commits(Environment environment, const NodeDirectory& directory) {
   environment.transport.set_handler<pb::RelayedTransaction>(std::bind_front(
-      commit_for_node, std::ref(environment.key_value_store), std::cref(directory)));
+      commit_for_node,
+      std::make_shared<CommitMerger>(environment.scheduler, environment.key_value_store),
+      std::cref(directory)));
 }
 
 Future<Result<Revision>> RelayingStore::commit(Transaction transaction) {

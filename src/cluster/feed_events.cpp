@@ -2,8 +2,11 @@
 
 #include <fmt/core.h>
 
+#include <algorithm>
+
 #include "cluster/feed_events.pb.h"
 #include "cluster/keys.h"
+#include "protocol/instance_hash.h"
 
 namespace cuckoo::cluster {
 namespace {
@@ -151,6 +154,27 @@ Future<Status> add_revision_event(KeyValueStore& store, TakeId take_id, uint32_t
   transaction.deletes.push_back(key);
   add_revision_batch(take_id, revision, entry->revision, time, transaction);
   co_return Status();
+}
+
+// A rewrite of a segment has a condition on its key.
+bool is_new_event_batch(const Transaction& transaction, const Transaction::Put& put) {
+  return put.key.starts_with(kEventSegmentPrefix) &&
+         std::ranges::count(transaction.conditions, put.key, &Transaction::Condition::key) == 0;
+}
+
+uint64_t get_event_batch_id(std::string_view key) { return protocol::hash_instance(key, 0); }
+
+bool EventBatchMerger::try_add(const Transaction::Put& put) {
+  pb::EventSegment segment;
+  if (!segment.ParseFromString(put.value) || segment.batches_size() != 1) return false;
+  segment.mutable_batches(0)->set_id(get_event_batch_id(put.key));
+  // The key stays unique, because its transaction commits at most once.
+  if (put_.key.empty()) put_.key = put.key;
+  return segment.AppendToString(&put_.value);
+}
+
+void EventBatchMerger::add_put(Transaction& transaction) {
+  if (!put_.key.empty()) transaction.puts.push_back(std::exchange(put_, {}));
 }
 
 }  // namespace cuckoo::cluster

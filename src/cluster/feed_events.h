@@ -41,4 +41,22 @@ void add_revision_batch(TakeId take_id, uint32_t revision, Revision unique_numbe
 Future<Status> add_revision_event(KeyValueStore& store, TakeId take_id, uint32_t revision,
                                   WallTime time, Transaction& transaction);
 
+/// True if `put` of `transaction` is one that the functions above have added.
+bool is_new_event_batch(const Transaction& transaction, const Transaction::Put& put);
+
+/// The id of the batch that was added under `key`.
+uint64_t get_event_batch_id(std::string_view key);
+
+/// Puts the event batches of transactions that commit together under one key.
+class EventBatchMerger {
+ public:
+  /// `put` must be a new event batch. Returns false if its value is malformed.
+  bool try_add(const Transaction::Put& put);
+  /// Adds nothing to `transaction` if there is no batch.
+  void add_put(Transaction& transaction);
+
+ private:
+  Transaction::Put put_;
+};
+
 }  // namespace cuckoo::cluster

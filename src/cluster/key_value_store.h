@@ -25,7 +25,12 @@ struct KeyValue {
 };
 
 struct Transaction {
+  /// Of conditions, and of writes. In a full batch of commits, etcd accepts 64 per transaction.
+  static constexpr size_t kMaxOperationCount = 60;
+
   struct Condition {
+    bool operator==(const Condition&) const = default;
+
     std::string key;
     Revision expected_revision = 0;  ///< 0: the key must not exist.
   };
@@ -40,6 +45,8 @@ struct Transaction {
   /// Set if a key that must not exist may be created long after this call, even once it has been
   /// created and deleted by later ones. A commit relay then accepts the transaction.
   bool is_late_creation_safe = false;
+  /// The caller has already waited for concurrent transactions, so it is sent without delay.
+  bool has_lingered = false;
 };
 
 struct RangeRequest {

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/log.h"
+#include "cluster/feed_events.h"
 #include "cluster/keys.h"
 #include "protocol/api/target.h"
 #include "protocol/instance_hash.h"
@@ -48,10 +49,8 @@ void EventLog::add_segment(const cluster::KeyValue& entry) {
   const auto segment = segments_.emplace(entry.key, Segment{entry.revision}).first;
   std::vector<Position>& positions = segment->second.positions;
   for (pb::EventBatch& batch : *value.mutable_batches()) {
-    if (batch.revision() == 0) {
-      batch.set_revision(entry.revision);
-      batch.set_id(hash_text(entry.key));
-    }
+    if (batch.revision() == 0) batch.set_revision(entry.revision);
+    if (batch.id() == 0) batch.set_id(cluster::get_event_batch_id(entry.key));
     const Position position(batch.revision(), batch.id());
     const auto event_count = static_cast<size_t>(batch.events_size());
     if (!batches_.emplace(position, Batch{batch.SerializeAsString(), event_count, segment}).second)
@@ -69,7 +68,7 @@ void EventLog::add_segment(const cluster::KeyValue& entry) {
     return;
   }
   std::ranges::sort(positions);
-  if (positions.size() == 1) unmerged_positions_.insert(positions[0]);
+  if (positions.size() < kMinSegmentBatchCount) unmerged_positions_.insert(positions[0]);
   if (entry.has_old_secret) old_secret_keys_.insert(entry.key);
 }
 
@@ -139,12 +138,16 @@ std::vector<Transaction> EventLog::plan_rewrites(size_t max_count) const {
     rewrite.puts.push_back({keys[0], value.SerializeAsString()});
     rewrite.deletes.assign(keys.begin() + 1, keys.end());
   };
-  const size_t merge_count =
-      std::min(max_count, unmerged_positions_.size() / kMaxTransactionKeyCount);
-  for (auto position = unmerged_positions_.begin(); rewrites.size() < merge_count;) {
-    std::vector<std::string> keys(kMaxTransactionKeyCount);
-    for (std::string& key : keys) key = batches_.at(*position++).segment->first;
-    add_rewrite(keys);
+  std::vector<std::string> small_keys;
+  size_t batch_count = 0;
+  for (const Position& position : unmerged_positions_) {
+    if (rewrites.size() == max_count) break;
+    const auto& [key, segment] = *batches_.at(position).segment;
+    small_keys.push_back(key);
+    batch_count += segment.positions.size();
+    if (batch_count < kMaxTransactionKeyCount) continue;
+    add_rewrite(std::exchange(small_keys, {}));
+    batch_count = 0;
   }
   for (const std::string& key : old_secret_keys_) {
     if (rewrites.size() == max_count) break;

@@ -16,8 +16,9 @@ namespace cuckoo::coordinator {
 class EventLog {
  public:
   static constexpr size_t kDefaultCapacity = 500'000;
-  /// In a full batch of commits, etcd accepts 64 conditions or operations per transaction.
-  static constexpr size_t kMaxTransactionKeyCount = 60;
+  static constexpr size_t kMaxTransactionKeyCount = cluster::Transaction::kMaxOperationCount;
+  /// Segments with fewer batches are merged, so that a listing reads few keys.
+  static constexpr size_t kMinSegmentBatchCount = 16;
 
   /// Leaves room in a transaction for the segments that overlap these.
   static constexpr size_t kMovedSegmentCount = 40;
@@ -55,7 +56,7 @@ class EventLog {
   [[nodiscard]] std::optional<pb::EventBatch> find_batch(cluster::Revision revision,
                                                          uint64_t batch_id) const;
 
-  /// Joins the oldest keys that hold one batch, and rewrites those that have an old secret.
+  /// Joins the oldest keys that hold few batches, and rewrites those that have an old secret.
   [[nodiscard]] std::vector<cluster::Transaction> plan_rewrites(size_t max_count) const;
   /// Deletes the oldest segments beyond the capacity, if there are any.
   [[nodiscard]] std::optional<cluster::Transaction> plan_trim() const;
@@ -94,7 +95,7 @@ class EventLog {
   size_t capacity_;
   std::map<Position, Batch> batches_;
   SegmentMap segments_;
-  /// Of the batches that have a key of their own.
+  /// The first of each segment that has fewer than kMinSegmentBatchCount.
   std::set<Position> unmerged_positions_;
   /// Of the events `history_unverified`.
   std::set<Position> history_positions_;

@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "cluster/feed_events.h"
 #include "cluster/keys.h"
 #include "harness/simulator/key_space.h"
 
@@ -73,6 +74,31 @@ TEST_F(EventLogTest, MergesKeepTheOrderWithinARevision) {
     EXPECT_EQ(serialize_events(log_, 0), expected);
     EXPECT_EQ(serialize_events(load_log(), 0), expected);
   }
+}
+
+TEST_F(EventLogTest, BatchesThatARelayPutUnderOneKeyAreKeptAndMergedOnlyIfFew) {
+  const auto add_relayed_batches = [this](size_t batch_count) {
+    cluster::Transaction batches;
+    while (batches.puts.size() < batch_count)
+      cluster::add_revision_batch({++event_count_, 1}, 2, 1, {}, batches);
+    cluster::EventBatchMerger merger;
+    for (const auto& put : batches.puts) ASSERT_TRUE(merger.try_add(put));
+    cluster::Transaction merged;
+    merger.add_put(merged);
+    ASSERT_TRUE(commit_and_apply(merged));
+  };
+  for (int index = 0; index < 6; ++index) {
+    EXPECT_TRUE(log_.plan_rewrites(10).empty());
+    add_relayed_batches(10);
+    add_relayed_batches(EventLog::kMinSegmentBatchCount);
+  }
+  EXPECT_EQ(log_.get_event_count(), event_count_);
+  const std::string expected = serialize_events(log_, 0);
+  const cluster::Transaction merge = log_.plan_rewrites(10).at(0);
+  EXPECT_EQ(merge.conditions.size(), 6);
+  ASSERT_TRUE(commit_and_apply(merge));
+  EXPECT_EQ(serialize_events(log_, 0), expected);
+  EXPECT_EQ(serialize_events(load_log(), 0), expected);
 }
 
 TEST_F(EventLogTest, MergeThatWasPlannedBeforeAnErasureDoesNotCommit) {

@@ -75,10 +75,11 @@ Future<Result<cluster::Revision>> CommitBatcher::commit(const cluster::Transacti
   const Time now = client_.get_scheduler().now();
   const Duration reply_wait =
       is_last_batch_pending_ ? std::clamp<Duration>(last_latency_ / 3, 1us, kMaxReplyWait) : 0s;
-  const Time send_time = std::max(earliest_send_time_, now + reply_wait);
-  if (send_time == now) {
+  Time send_time = std::max(earliest_send_time_, now + reply_wait);
+  if (transaction.has_lingered) send_time = now;
+  if (send_time == now && !transaction.has_lingered) {
     send_next_batch();
-  } else if (next_batch_.promises.size() == 1) {
+  } else if (next_batch_.promises.size() == 1 || transaction.has_lingered) {
     client_.get_scheduler().schedule_at(send_time, [this, count = sent_batch_count_] {
       if (count == sent_batch_count_) send_next_batch();
     });
