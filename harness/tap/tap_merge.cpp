@@ -77,6 +77,12 @@ std::set<uint32_t> find_local_mixers(const history::RoomHistory& room,
   return mixer_ids;
 }
 
+/// A further copy can be relayed, so it need not have left the machine of the mixer that it names.
+/// The checks judge the time of the first copy.
+bool is_tapped(const history::MixRecord& mix, const std::set<uint32_t>& local_ids) {
+  return !mix.is_repair && !local_ids.contains(mix.mixer_id);
+}
+
 /// Returns the number of lost uplinks.
 size_t replace_times(const PacketIndex& index, history::RoomHistory& room,
                      const std::set<uint32_t>& local_ids) {
@@ -89,7 +95,7 @@ size_t replace_times(const PacketIndex& index, history::RoomHistory& room,
   }
   for (history::ClientHistory& client : room.clients) {
     for (history::MixRecord& mix : client.mixes) {
-      if (local_ids.contains(mix.mixer_id)) continue;
+      if (!is_tapped(mix, local_ids)) continue;
       mix.departure_time = index.get_time(mix.packet_id, mix.departure_time);
     }
     for (history::UplinkRecord& uplink : client.uplinks) {
@@ -112,7 +118,7 @@ Result<size_t> merge_taps(std::vector<TapFile> taps, history::History& history, 
     const std::set<uint32_t> local_ids = find_local_mixers(room, local_node_ids);
     for (const history::ClientHistory& client : room.clients) {
       for (const history::MixRecord& mix : client.mixes) {
-        if (local_ids.contains(mix.mixer_id)) continue;
+        if (!is_tapped(mix, local_ids)) continue;
         if (mix.packet_id == 0) {
           return Error{ErrorCode::kInvalidArgument,
                        "the history has no packet ids; only a run with --config records them"};

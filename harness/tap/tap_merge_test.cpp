@@ -75,6 +75,17 @@ TEST_F(TapMergeTest, NetworkJitterFailsTimelinessOnlyWithoutTaps) {
   }
 }
 
+TEST_F(TapMergeTest, MixThatAnUntappedStandbyRelayedNeedsNoTap) {
+  add_network_delay();
+  auto& mixes = history.rooms.front().clients.front().mixes;
+  history::MixRecord relayed = mixes.back();
+  relayed.is_repair = true;
+  relayed.packet_id = UINT64_MAX;
+  mixes.push_back(relayed);
+  ASSERT_TRUE(merge_taps(taps, history, 1));
+  EXPECT_TRUE(has_passed(evaluate_history()));
+}
+
 TEST_F(TapMergeTest, RareLateMixesStillFailTimeliness) {
   for (history::RoomHistory& room : history.rooms) {
     int remaining_count = 3;
