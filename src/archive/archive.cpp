@@ -3,7 +3,7 @@
 #include "archive/annotation_files.h"
 #include "archive/archived_takes.h"
 #include "archive/archiver.h"
-#include "cluster/keys.h"
+#include "archive/state_checker.h"
 #include "store/client/blob_format.h"
 #include "store/client/concurrency.h"
 #include "store/client/take_addition.h"
@@ -22,6 +22,15 @@ bool is_left_to_archive(const QuorumState& current) {
          (store::is_open(current.state) && !current.has_open_replica);
 }
 
+/// `sort_keys` are the archive's, and exceed `limit` if it has more.
+store::TakeIdPage unite_pages(const store::TakeIdPage& stored_ids, std::set<std::string> sort_keys,
+                              size_t limit) {
+  sort_keys.insert(stored_ids.sort_keys.begin(), stored_ids.sort_keys.end());
+  store::TakeIdPage ids = store::make_take_id_page(sort_keys, limit);
+  if (!stored_ids.last_sort_key.empty()) ids.last_sort_key = ids.sort_keys.back();
+  return ids;
+}
+
 class LayeredClient final : public ArchivingClient {
  public:
   LayeredClient(Environment environment, const cluster::NodeDirectory& directory,
@@ -34,6 +43,8 @@ class LayeredClient final : public ArchivingClient {
         reader_(bucket),
         writer_(environment.scheduler, bucket),
         archived_takes_(environment, bucket, guard_),
+        checker_(catalog_, bucket, guard_, archived_takes_),
+        mover_(catalog_, bucket, options.is_durable),
         archiver_(directory, *this, catalog_, bucket, guard_, options) {
     catalog_.enable_archive();
   }
@@ -57,7 +68,7 @@ class LayeredClient final : public ArchivingClient {
   }
 
   Future<Result<store::TakeVersion>> get_take_version(TakeId take_id) override {
-    const Result<QuorumState> current = co_await read_checked_state(take_id);
+    const Result<QuorumState> current = co_await checker_.read_checked_state(take_id);
     if (!current) co_return current.error();
     if (!is_left_to_archive(*current)) co_return store::make_take_version(current->state);
     co_return co_await archived_takes_.get_version(current->state);
@@ -65,7 +76,7 @@ class LayeredClient final : public ArchivingClient {
 
   // The bucket always gets the update, so it does not matter whether the take moves meanwhile.
   Future<Status> annotate_take(TakeId take_id, pb::TakeAnnotations update) override {
-    const Result<QuorumState> current = co_await read_checked_state(take_id);
+    const Result<QuorumState> current = co_await checker_.read_checked_state(take_id);
     if (!current) co_return current.error();
     Status status;
     if (is_left_to_archive(*current)) {
@@ -92,7 +103,7 @@ class LayeredClient final : public ArchivingClient {
   }
 
   Future<Result<bool>> is_take_deleted(TakeId take_id) override {
-    const Result<QuorumState> current = co_await read_checked_state(take_id);
+    const Result<QuorumState> current = co_await checker_.read_checked_state(take_id);
     if (!current) co_return current.error();
     if (!is_left_to_archive(*current)) co_return current->state.is_deleted();
     const Result<TakeListing> listing = co_await archived_takes_.list_take(current->state);
@@ -101,7 +112,7 @@ class LayeredClient final : public ArchivingClient {
   }
 
   Future<Result<int64_t>> get_sealed_unix_ms(TakeId take_id) override {
-    const Result<QuorumState> current = co_await catalog_.read_state(take_id);
+    const Result<QuorumState> current = co_await checker_.read_checked_state(take_id);
     if (!current) co_return current.error();
     if (!is_left_to_archive(*current)) co_return current->state.sealed_unix_ms();
     const auto revision =
@@ -117,8 +128,7 @@ class LayeredClient final : public ArchivingClient {
     request.set_room_id(room_id);
     if (const Status status = store::set_page(request, page_token, limit); !status)
       co_return status.error();
-    Result<store::TakeIdPage> ids = co_await catalog_.list_take_ids(request);
-    if (ids && ids->take_ids.empty()) ids = co_await list_restored_room(request);
+    const Result<store::TakeIdPage> ids = co_await list_room_take_ids(request);
     if (!ids) co_return ids.error();
     const store::ManifestLoader load_manifest = [&](size_t index) {
       return get_manifest(ids->take_ids[index], store::kNewestRevision);
@@ -145,7 +155,7 @@ class LayeredClient final : public ArchivingClient {
       const bool is_known = listing->is_deleted || !listing->revisions.empty();
       if (!is_known) co_return store::make_no_take_error(take_id);
       if (!store::is_moved(state)) co_return Status();
-      // The stores can have quarantined chunks.
+      // The stores can have late chunks.
       state.clear_archive();
       const Status status = co_await catalog_.write_state(state);
       co_return status ? status : store::to_unknown_outcome(status.error());
@@ -170,7 +180,7 @@ class LayeredClient final : public ArchivingClient {
       const auto entries =
           co_await reader_.list_index(user_hash, start_after, store::kMaxTakesPerPage);
       if (!entries) co_return store::to_unknown_outcome(entries.error());
-      if (entries->empty()) co_return erasure;
+      if (entries->empty()) break;
       std::map<TakeId, std::set<IndexEntry>> entries_by_take;
       for (const IndexEntry& entry : *entries) entries_by_take[entry.get_take_id()].insert(entry);
       auto next_take = entries_by_take.begin();
@@ -181,11 +191,14 @@ class LayeredClient final : public ArchivingClient {
                                                 erase_next);
       start_after = entries->back().sort_key;
     }
-    co_return store::to_unknown_outcome(status.error());
+    if (status) status = co_await record_all_removals();
+    co_return status ? erasure : store::to_unknown_outcome(status.error());
   }
 
   Future<Result<bool>> is_take_open(TakeId take_id) override {
-    return stores_.is_take_open(take_id);
+    const Result<QuorumState> current = co_await checker_.read_checked_state(take_id);
+    if (!current) co_return current.error();
+    co_return store::is_open(current->state) && current->has_open_replica;
   }
   Future<Result<std::vector<TakeId>>> list_open_takes(RoomId room_id) override {
     return stores_.list_open_takes(room_id);
@@ -205,48 +218,26 @@ class LayeredClient final : public ArchivingClient {
   [[nodiscard]] ArchiveStatus get_archive_status() const override { return archiver_.get_status(); }
 
  private:
-  /// Gives the stores the removals and annotations that only the archive has, and returns the state
-  /// with them. A replica can have lost one only if it has opened its files since the take was
-  /// sealed.
-  Future<Result<QuorumState>> read_checked_state(TakeId take_id) {
-    Result<QuorumState> current = co_await catalog_.read_confirmed_state(take_id);
-    if (!current || !store::is_readable(current->state)) co_return current;
-    const pb::TakeState& state = current->state;
-    // Disks that are older than the first seal make the stores seal the take again.
-    const int64_t unix_ms = state.is_recovered() ? state.started_unix_ms() : state.sealed_unix_ms();
-    const bool has_intact_replica = current->min_disk_open_unix_ms < unix_ms;
-    if (current->max_disk_open_unix_ms < unix_ms || (has_intact_replica && !guard_.is_usable()))
-      co_return current;
-    const Result<TakeListing> listing = co_await archived_takes_.list_take(state);
-    if (!listing) co_return has_intact_replica ? current : listing.error();
-    auto removals = store::make_take_message<pb::TakeState>(take_id);
-    removals.set_is_deleted(listing->is_deleted);
-    removals.mutable_erased_member_ids()->Assign(listing->erased_member_ids.begin(),
-                                                 listing->erased_member_ids.end());
-    Result<pb::TakeAnnotations> annotations = pb::TakeAnnotations();
-    if (!listing->is_deleted) annotations = co_await archived_takes_.get_annotations(*listing);
-    if (!annotations) co_return has_intact_replica ? current : annotations.error();
-    const pb::TakeState merged =
-        store::annotate_state(store::merge_states(state, removals), *annotations);
-    if (store::get_visible_version(state) == store::get_visible_version(merged)) co_return current;
-    const Status status = co_await catalog_.write_state(merged);
-    if (!status) co_return status.error();
-    current->state = merged;
-    co_return current;
-  }
-
-  /// Calls `use_stores` or `use_archive`, whichever has the take; both if it moves meanwhile.
+  /// Calls `use_stores` or `use_archive`, whichever has the take; both if it moves meanwhile, or is
+  /// damaged on the stores.
   template <typename T>
   Future<Result<T>> dispatch_call(
       TakeId take_id, std::function<Future<Result<T>>(const QuorumState&)> use_stores,
       std::function<Future<Result<T>>(const pb::TakeState&)> use_archive) {
-    Result<QuorumState> current = co_await read_checked_state(take_id);
+    Result<QuorumState> current = co_await checker_.read_checked_state(take_id);
     if (!current) co_return current.error();
     if (!is_left_to_archive(*current)) {
       Result<T> result = co_await use_stores(*current);
       if (result || result.has_error(ErrorCode::kNotFound)) co_return std::move(result);
       current = co_await catalog_.read_confirmed_state(take_id);
-      if (!current || !store::is_moved(current->state)) co_return std::move(result);
+      if (!current) co_return std::move(result);
+      if (result.has_error(ErrorCode::kDataLoss) && store::is_readable(current->state)) {
+        const Result<TakeListing> listing = co_await archived_takes_.list_take(current->state);
+        if (!listing) co_return listing.error();
+        if (!has_newest_revision(*listing, current->state)) co_return std::move(result);
+      } else if (!store::is_moved(current->state)) {
+        co_return std::move(result);
+      }
     }
     co_return co_await use_archive(current->state);
   }
@@ -290,22 +281,12 @@ class LayeredClient final : public ArchivingClient {
     co_return co_await dispatch_call<Unit>(addition.take_id, add_to_stores, add_to_archive);
   }
 
-  /// The stores list every take, moved or not, of a room that has existed in this cluster.
-  Future<Result<store::TakeIdPage>> list_restored_room(pb::ListTakesRequest request) {
-    pb::ListTakesRequest probe;
-    probe.set_room_id(request.room_id());
-    probe.set_limit(1);
-    probe.set_lists_open_takes(true);
-    probe.set_lists_all_states(true);
-    const Result<store::TakeIdPage> known_ids = co_await catalog_.list_take_ids(probe);
-    if (!known_ids) co_return known_ids;
-    if (!known_ids->take_ids.empty()) co_return store::TakeIdPage();
-    const auto room =
-        co_await environment_.key_value_store.get(cluster::get_room_key(request.room_id()));
-    if (room && room->revision != 0) co_return store::TakeIdPage();
-    Status status = co_await guard_.confirm_identity();
-    if (!status) co_return status.error();
-
+  Future<Result<store::TakeIdPage>> list_room_take_ids(pb::ListTakesRequest request) {
+    // The stores come first: a take that leaves them meanwhile is in the archive.
+    const Result<store::TakeIdPage> stored_ids = co_await catalog_.list_take_ids(request);
+    if (!stored_ids) co_return stored_ids;
+    const BucketCheck check = co_await checker_.get_room_check(request.room_id());
+    if (check == BucketCheck::kNone) co_return stored_ids;
     std::set<std::string> sort_keys;
     const ArchiveReader::TakeVisitor add_takes =
         [&](std::vector<TakeListing> takes) -> Future<Result<bool>> {
@@ -320,10 +301,12 @@ class LayeredClient final : public ArchivingClient {
     std::string after_key;
     if (std::string_view bytes = request.start_after(); bytes.size() == store::kEncodedTakeIdBytes)
       after_key = make_take_prefix(store::consume_take_id(bytes));
-    status =
-        co_await reader_.visit_takes(make_room_prefix(request.room_id()), after_key, add_takes);
-    if (!status) co_return status.error();
-    co_return store::make_take_id_page(sort_keys, request.limit());
+    Status status = co_await guard_.confirm_identity();
+    if (status)
+      status =
+          co_await reader_.visit_takes(make_room_prefix(request.room_id()), after_key, add_takes);
+    if (!status) co_return check == BucketCheck::kOptional ? stored_ids : status.error();
+    co_return unite_pages(*stored_ids, std::move(sort_keys), request.limit());
   }
 
   Future<Result<TakePage>> list_indexed_takes(std::string user_hash, std::string page_token,
@@ -338,15 +321,36 @@ class LayeredClient final : public ArchivingClient {
     if (!stored_ids) co_return stored_ids.error();
     const auto entries = co_await reader_.list_index(user_hash, request.start_after(), limit + 1);
     if (!entries) co_return entries.error();
-    std::set<std::string> sort_keys(stored_ids->sort_keys.begin(), stored_ids->sort_keys.end());
+    std::set<std::string> sort_keys;
     for (const IndexEntry& entry : *entries) sort_keys.insert(entry.sort_key);
-    store::TakeIdPage ids = store::make_take_id_page(sort_keys, limit);
-    if (!stored_ids->last_sort_key.empty()) ids.last_sort_key = ids.sort_keys.back();
+    const store::TakeIdPage ids = unite_pages(*stored_ids, std::move(sort_keys), limit);
     const store::ManifestLoader load_manifest = [&](size_t index) {
       return read_manifest(ids.take_ids[index], store::kNewestRevision, user_hash,
                            ids.sort_keys[index]);
     };
     co_return co_await store::load_take_page(ids, load_manifest);
+  }
+
+  /// The stores do not list a user's take once they have deleted it or erased the user, perhaps in
+  /// an earlier call that failed. Older disks would, so the archive must have every such removal.
+  Future<Status> record_all_removals() {
+    pb::ListTakesRequest request;
+    request.set_user_hash(store::kAllUsersHash);
+    request.set_lists_unarchived_removals(true);
+    request.set_limit(store::kMaxTakesPerPage);
+    Status status;
+    do {
+      const Result<store::TakeIdPage> page = co_await catalog_.list_take_ids(request);
+      if (!page) co_return page.error();
+      const auto record_entry = [&](size_t index) -> Future<Status> {
+        const Result<pb::TakeState> state = co_await mover_.record_removals(page->take_ids[index]);
+        co_return state ? Status() : state.error();
+      };
+      status = co_await store::run_concurrently(page->take_ids.size(), store::kTakeConcurrency,
+                                                record_entry);
+      request.set_start_after(page->last_sort_key);
+    } while (status && !request.start_after().empty());
+    co_return status;
   }
 
   /// `entries` are of one take. Counts it unless the stores have counted it.
@@ -357,7 +361,7 @@ class LayeredClient final : public ArchivingClient {
     if (!current) co_return current.error();
     const bool is_moved = store::is_moved(current->state);
     if (is_moved) {
-      // The stores can have quarantined chunks.
+      // The stores can have late chunks.
       pb::TakeState marker = current->state;
       for (const MemberId member_id : removals.erased_member_ids)
         marker.add_erased_member_ids(member_id);
@@ -384,6 +388,8 @@ class LayeredClient final : public ArchivingClient {
   ArchiveReader reader_;
   ArchiveWriter writer_;
   ArchivedTakes archived_takes_;
+  StateChecker checker_;
+  TakeMover mover_;
   Archiver archiver_;
 };
 

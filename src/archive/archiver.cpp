@@ -1,7 +1,6 @@
 #include "archive/archiver.h"
 
 #include "base/log.h"
-#include "protocol/capture.h"
 #include "store/client/concurrency.h"
 
 namespace cuckoo::archive {
@@ -9,12 +8,11 @@ namespace {
 
 constexpr Duration kQueueInterval = 1s;
 constexpr Duration kIncompleteQueueInterval = 1min;
+constexpr Duration kLateChunkQueueInterval = 5s;
 constexpr size_t kArchiveConcurrency = 32;
 /// Leaves a quarter of the S3 back end's threads to readers.
 constexpr size_t kMaxArchiverRequests = 24;
 constexpr Duration kMaxRetryDelay = 10min;
-/// Clients give up a day after protocol::kUploadPeriod.
-constexpr Duration kUploadEnd = protocol::kUploadPeriod + 24h;
 constexpr Duration kSweepInterval = 1min;
 /// By then, a write that was sent before a removal has arrived or is lost.
 constexpr Duration kPurgeDelay = 1h;
@@ -31,12 +29,14 @@ Archiver::Archiver(const cluster::NodeDirectory& directory, store::StoreClient& 
       bucket_(scheduler_, bucket, kMaxArchiverRequests),
       guard_(guard),
       options_(options),
-      mover_(catalog, bucket_) {
+      mover_(catalog, bucket_, options.is_durable),
+      merger_(catalog, bucket_, guard) {
   serve_queue(pb::ARCHIVE_QUEUE_CHANGED, kQueueInterval, 0s);
   if (options.is_durable) {
     serve_queue(pb::ARCHIVE_QUEUE_COMPLETE, kQueueInterval, options.keep_duration);
     serve_queue(pb::ARCHIVE_QUEUE_INCOMPLETE, kIncompleteQueueInterval,
-                std::max(options.keep_duration, kUploadEnd));
+                std::max(options.keep_duration, store::kUploadEnd));
+    serve_queue(pb::ARCHIVE_QUEUE_LATE_CHUNKS, kLateChunkQueueInterval, 0s);
   }
   sweep_bucket();
 }
@@ -54,6 +54,7 @@ void collect_metrics(const ArchiveStatus& status, Metrics& metrics) {
 }
 
 std::vector<uint32_t> Archiver::list_own_groups() const {
+  if (directory_.get_self().role() != pb::NODE_ROLE_COORDINATOR) return {};
   uint32_t coordinator_count = 0;
   uint32_t own_index = 0;
   for (const auto& [node_id, node] : directory_.get_nodes()) {
@@ -108,7 +109,7 @@ Future<Status> Archiver::serve_store(std::string address, pb::ListArchiveQueueRe
             address, request, store::kStoreCallTimeout);
     if (!page) co_return page.error();
     const auto archive_entry = [&](size_t index) {
-      return archive_take(store::to_take_id(page->takes(index)), request.queue());
+      return archive_take(store::to_take_id(page->takes(index)), request.queue(), address);
     };
     const Status status =
         co_await store::run_concurrently(page->takes_size(), kArchiveConcurrency, archive_entry);
@@ -119,12 +120,14 @@ Future<Status> Archiver::serve_store(std::string address, pb::ListArchiveQueueRe
 }
 
 /// Fails only if the bucket is unusable, so that one take does not hold up the others.
-Future<Status> Archiver::archive_take(TakeId take_id, pb::ArchiveQueue queue) {
+Future<Status> Archiver::archive_take(TakeId take_id, pb::ArchiveQueue queue, std::string address) {
   if (failures_.contains(take_id) && scheduler_.now() < failures_[take_id].retry_time)
     co_return Status();
   const Status bucket_status = co_await check_bucket();
   if (!bucket_status) co_return bucket_status;
   const auto run_steps = [&]() -> Future<Status> {
+    if (queue == pb::ARCHIVE_QUEUE_LATE_CHUNKS)
+      co_return co_await merger_.merge_chunks(take_id, address);
     if (queue == pb::ARCHIVE_QUEUE_CHANGED) {
       const Result<pb::TakeState> state = co_await mover_.copy_take(take_id);
       if (!state) co_return state.error();

@@ -2,6 +2,7 @@
 
 #include "archive/archive.h"
 #include "archive/archive_guard.h"
+#include "archive/chunk_merger.h"
 #include "archive/take_mover.h"
 #include "objects/throttled_store.h"
 
@@ -33,7 +34,7 @@ class Archiver {
   Detached serve_queue(pb::ArchiveQueue queue, Duration interval, Duration min_age);
   /// Handles the takes that the store at `address` lists.
   Future<Status> serve_store(std::string address, pb::ListArchiveQueueRequest request);
-  Future<Status> archive_take(TakeId take_id, pb::ArchiveQueue queue);
+  Future<Status> archive_take(TakeId take_id, pb::ArchiveQueue queue, std::string address);
   Detached sweep_bucket();
   Future<Status> repeat_purges();
   /// Returns the latest time before which two stores consider a take expired, or 0.
@@ -48,6 +49,7 @@ class Archiver {
   ArchiveGuard& guard_;
   const ArchiveOptions options_;
   TakeMover mover_;
+  ChunkMerger merger_;
   std::set<TakeId> busy_takes_;
   std::map<TakeId, Failure> failures_;
   std::string bucket_error_;

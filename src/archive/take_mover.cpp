@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include "archive/annotation_files.h"
+#include "archive/state_checker.h"
 #include "store/client/blob_format.h"
 #include "store/client/take_reads.h"
 
@@ -25,10 +26,6 @@ TakeListing list_removals(const pb::TakeState& state) {
   return {.take_id = store::to_take_id(state.take()),
           .erased_member_ids = {state.erased_member_ids().begin(), state.erased_member_ids().end()},
           .is_deleted = state.is_deleted() && !store::is_moved(state)};
-}
-
-void erase_members(pb::Manifest& manifest, const std::set<MemberId>& member_ids) {
-  store::erase_members(manifest, std::vector(member_ids.begin(), member_ids.end()));
 }
 
 /// Splits `manifest` into the documents of the archive, without the stems' parts.
@@ -74,18 +71,12 @@ Future<Result<std::vector<uint32_t>>> TakeMover::list_revisions(QuorumState curr
   co_return std::vector(response->revisions().begin(), response->revisions().end());
 }
 
-Future<Result<pb::Manifest>> TakeMover::read_manifest(QuorumState current, uint32_t number) {
-  pb::ReadManifestRequest request;
-  request.set_revision(number);
-  return catalog_.read_from_replica<pb::Manifest>(std::move(current), request);
-}
-
-Future<Status> TakeMover::copy_revision(QuorumState current, uint32_t number, TakeListing& listing,
+Future<Status> TakeMover::copy_revision(QuorumState current, pb::Manifest manifest,
+                                        TakeListing& listing,
                                         std::map<std::string, pb::ArchivedMember>& stems) {
-  Result<pb::Manifest> manifest = co_await read_manifest(current, number);
-  if (!manifest) co_return manifest.error();
-  erase_members(*manifest, listing.erased_member_ids);
-  Revision revision = split_manifest(std::move(*manifest), current.state);
+  const uint32_t number = manifest.revision();
+  erase_members(manifest, listing.erased_member_ids);
+  Revision revision = split_manifest(std::move(manifest), current.state);
   for (pb::ArchivedMember& member : revision.members) {
     const MemberId member_id = member.stem().member_id();
     const std::string stem_key = member.stem().sha256() + std::to_string(member_id);
@@ -102,35 +93,84 @@ Future<Status> TakeMover::copy_revision(QuorumState current, uint32_t number, Ta
   }
   const Status status = co_await writer_.write_revision(listing, std::move(revision));
   if (status) ++copied_revision_count_;
-  // Whoever wrote it, the revision is compared with the stores' before they drop the take.
-  co_return status.has_error(ErrorCode::kConflict) ? Status() : status;
+  co_return status;
 }
 
 Future<Result<pb::ArchiveProgress>> TakeMover::copy_revisions(QuorumState current,
                                                               TakeListing listing) {
-  Result<std::vector<uint32_t>> numbers = co_await list_revisions(current);
+  const Result<std::vector<uint32_t>> numbers = co_await list_revisions(current);
   if (!numbers) co_return numbers.error();
-  std::erase_if(*numbers, [&](uint32_t number) { return listing.revisions.contains(number); });
-  if (!numbers->empty()) {
-    const Status status = co_await writer_.write_index_entries(list_index_entries(current.state));
-    if (!status) co_return status.error();
-    // An erasure that has missed those entries has reached the stores before this read.
-    const Result<QuorumState> later = co_await catalog_.read_confirmed_state(listing.take_id);
-    if (!later) co_return later.error();
-    if (!store::is_readable(later->state)) co_return pb::ArchiveProgress();
-    listing.erased_member_ids.merge(list_removals(later->state).erased_member_ids);
+  pb::ArchiveProgress progress;
+  std::vector<pb::Manifest> manifests;
+  for (const uint32_t number : *numbers) {
+    if (listing.revisions.contains(number) && number != numbers->back()) continue;
+    Result<pb::Manifest> manifest = co_await read_stored_manifest(catalog_, current, number);
+    if (!manifest) co_return manifest.error();
+    progress.set_revision(number);
+    progress.set_awaits_uploads(awaits_uploads(*manifest));
+    if (!listing.revisions.contains(number)) manifests.push_back(std::move(*manifest));
+  }
+  if (manifests.empty()) co_return progress;
+  const Status index_status =
+      co_await writer_.write_index_entries(list_index_entries(current.state));
+  if (!index_status) co_return index_status.error();
+  // An erasure that has missed those entries has reached the stores before this read.
+  const Result<QuorumState> later = co_await catalog_.read_confirmed_state(listing.take_id);
+  if (!later) co_return later.error();
+  const TakeListing removals = list_removals(later->state);
+  if (!store::is_readable(later->state)) co_return pb::ArchiveProgress();
+  if (!std::ranges::includes(listing.erased_member_ids, removals.erased_member_ids)) {
+    // A revision lacks a member only after the record that says why.
+    const Result<TakeListing> outcome = co_await writer_.remove_data(removals);
+    if (!outcome) co_return outcome.error();
+    listing.erased_member_ids.insert(removals.erased_member_ids.begin(),
+                                     removals.erased_member_ids.end());
   }
   std::map<std::string, pb::ArchivedMember> stems;
-  for (const uint32_t number : *numbers) {
-    const Status status = co_await copy_revision(current, number, listing, stems);
-    if (!status) co_return status.error();
+  for (pb::Manifest& manifest : manifests) {
+    const uint32_t number = manifest.revision();
+    const Status status = co_await copy_revision(current, std::move(manifest), listing, stems);
+    if (!status && !status.has_error(ErrorCode::kConflict)) co_return status.error();
+    // The next visit compares it with the stores' revision.
+    if (!status && number > current.state.archive().revision()) co_return pb::ArchiveProgress();
   }
-  const auto manifest = co_await read_manifest(current, store::get_revision(current.state));
-  if (!manifest) co_return manifest.error();
-  pb::ArchiveProgress progress;
-  progress.set_revision(manifest->revision());
-  progress.set_awaits_uploads(awaits_uploads(*manifest));
   co_return progress;
+}
+
+Future<Result<pb::TakeState>> TakeMover::record_progress(TakeId take_id,
+                                                         Result<pb::ArchiveProgress> progress,
+                                                         std::set<IndexEntry> entries) {
+  const Result<QuorumState> current = co_await catalog_.read_confirmed_state(take_id);
+  if (!current) co_return current.error();
+  // The state can have expired since a copy began, so the entries are purged in any case.
+  const Result<TakeListing> recorded =
+      co_await writer_.remove_data(list_removals(current->state), std::move(entries));
+  if (!recorded) co_return recorded.error();
+  if (store::is_open(current->state)) co_return current->state;
+  if (!progress && store::is_readable(current->state)) co_return progress.error();
+
+  // The bucket can have removals that the stores lack.
+  pb::TakeState update = make_removal_state(*recorded);
+  if (progress) *update.mutable_archive() = *progress;
+  if (current->state.has_annotations() && !recorded->is_deleted) {
+    auto annotations = co_await write_annotations(bucket_, take_id, current->state.annotations());
+    if (!annotations) co_return annotations.error();
+    *update.mutable_annotations() = *annotations;
+    annotations->clear_mix();
+    *update.mutable_archive()->mutable_annotations() = *annotations;
+  }
+  pb::TakeState state = store::merge_states(current->state, update);
+  pb::ArchiveProgress& archive = *state.mutable_archive();
+  if (list_removals(state).is_deleted) {
+    archive.set_has_tombstone(true);
+    if (is_durable_ && archive.finish_unix_ms() == 0)
+      archive.set_finish_unix_ms(to_unix_ms(catalog_.get_environment().scheduler.get_wall_time()));
+  } else {
+    archive.set_erasure_count(state.erased_member_ids_size());
+  }
+  const Status status = co_await catalog_.write_state(state);
+  if (!status) co_return status.error();
+  co_return state;
 }
 
 Future<Result<pb::TakeState>> TakeMover::copy_take_files(QuorumState current, TakeListing listing) {
@@ -138,60 +178,66 @@ Future<Result<pb::TakeState>> TakeMover::copy_take_files(QuorumState current, Ta
   if (store::is_readable(current.state) && !listing.is_deleted)
     progress = co_await copy_revisions(current, listing);
   // Even after a failure, because a removal during the copy has missed what was written since.
-  const Result<QuorumState> later = co_await catalog_.read_confirmed_state(listing.take_id);
-  if (!later) co_return later.error();
-  if (store::is_open(later->state)) co_return later->state;
-  const Result<TakeListing> recorded =
-      co_await writer_.remove_data(list_removals(later->state), list_index_entries(current.state));
-  if (!recorded) co_return recorded.error();
-  if (!progress && store::is_readable(later->state)) co_return progress.error();
+  co_return co_await record_progress(listing.take_id, progress, list_index_entries(current.state));
+}
 
-  // The bucket can have removals that the stores lack.
-  auto update = store::make_take_message<pb::TakeState>(listing.take_id);
-  if (progress) *update.mutable_archive() = *progress;
-  update.mutable_erased_member_ids()->Assign(recorded->erased_member_ids.begin(),
-                                             recorded->erased_member_ids.end());
-  update.set_is_deleted(recorded->is_deleted);
-  if (later->state.has_annotations() && !recorded->is_deleted) {
-    auto annotations =
-        co_await write_annotations(bucket_, listing.take_id, later->state.annotations());
-    if (!annotations) co_return annotations.error();
-    *update.mutable_annotations() = *annotations;
-    annotations->clear_mix();
-    *update.mutable_archive()->mutable_annotations() = *annotations;
+Future<Status> TakeMover::move_superseded_take(pb::TakeState state, TakeListing listing) {
+  if (!is_durable_) {
+    co_return Error{ErrorCode::kConflict,
+                    "the stores have lost a revision that the archive has, which is not durable"};
   }
-  pb::TakeState state = store::merge_states(later->state, update);
-  if (list_removals(state).is_deleted) {
-    state.mutable_archive()->set_has_tombstone(true);
-  } else {
-    state.mutable_archive()->set_erasure_count(state.erased_member_ids_size());
+  listing.erased_member_ids.merge(list_removals(state).erased_member_ids);
+  const auto manifests = co_await reader_.verify_take(listing);
+  if (!manifests) co_return manifests.error();
+  for (const pb::TakeState::User& user : state.users()) {
+    const auto& stems = manifests->rbegin()->second.stems();
+    if (!listing.erased_member_ids.contains(user.member_id()) &&
+        std::ranges::count(stems, user.member_id(), &pb::Stem::member_id) == 0)
+      co_return make_unknown_member_error(user.member_id());
   }
-  const Status status = co_await catalog_.write_state(state);
-  if (!status) co_return status.error();
-  co_return state;
+  co_return co_await catalog_.write_state(make_marker(state));
 }
 
 Future<Result<pb::TakeState>> TakeMover::copy_take(TakeId take_id) {
+  const Result<TakeListing> listing = co_await reader_.list_take(take_id);
+  if (!listing) co_return listing.error();
   const Result<QuorumState> current = co_await catalog_.read_confirmed_state(take_id);
   if (!current) co_return current.error();
   if (store::is_open(current->state)) co_return current->state;
-  const Result<TakeListing> listing = co_await reader_.list_take(take_id);
-  if (!listing) co_return listing.error();
-  co_return co_await copy_take_files(*current, *listing);
+  const Result<bool> has_diverged = co_await is_superseded(catalog_, reader_, *current, *listing);
+  if (has_diverged && !*has_diverged) {
+    Result<pb::TakeState> state = co_await copy_take_files(*current, *listing);
+    if (!state.has_error(ErrorCode::kDataLoss) || !has_newest_revision(*listing, current->state))
+      co_return state;
+  }
+  Status status = has_diverged ? Status() : has_diverged.error();
+  if (status) status = co_await move_superseded_take(current->state, *listing);
+  Result<pb::ArchiveProgress> progress = pb::ArchiveProgress();
+  if (!status) progress = status.error();
+  co_return co_await record_progress(take_id, progress, list_index_entries(current->state));
 }
 
-Future<Status> TakeMover::verify_copy(QuorumState current, TakeListing listing) {
-  listing.erased_member_ids.merge(list_removals(current.state).erased_member_ids);
+Future<Result<std::vector<pb::Manifest>>> TakeMover::read_manifests(QuorumState current) {
   const Result<std::vector<uint32_t>> numbers = co_await list_revisions(current);
   if (!numbers) co_return numbers.error();
+  std::vector<pb::Manifest> manifests;
+  for (const uint32_t number : *numbers) {
+    Result<pb::Manifest> manifest = co_await read_stored_manifest(catalog_, current, number);
+    if (!manifest) co_return manifest.error();
+    manifests.push_back(std::move(*manifest));
+  }
+  co_return manifests;
+}
+
+Future<Status> TakeMover::verify_copy(pb::TakeState state, std::vector<pb::Manifest> manifests,
+                                      TakeListing listing) {
+  listing.erased_member_ids.merge(list_removals(state).erased_member_ids);
   auto archived_manifests = co_await reader_.verify_take(listing);
   if (!archived_manifests) co_return archived_manifests.error();
-  for (const uint32_t number : *numbers) {
-    Result<pb::Manifest> manifest = co_await read_manifest(current, number);
-    if (!manifest) co_return manifest.error();
-    erase_members(*manifest, listing.erased_member_ids);
-    if ((*archived_manifests)[number].SerializeAsString() == manifest->SerializeAsString())
-      continue;
+  for (pb::Manifest& manifest : manifests) {
+    const uint32_t number = manifest.revision();
+    erase_members(manifest, listing.erased_member_ids);
+    if ((*archived_manifests)[number].SerializeAsString() == manifest.SerializeAsString()) continue;
     co_return Error{ErrorCode::kDataLoss,
                     fmt::format("object {}{} is missing or differs from the stores' revision",
                                 make_take_prefix(listing.take_id), make_revision_file(number))};
@@ -207,6 +253,7 @@ Future<Status> TakeMover::finalize_take(QuorumState current) {
     response = co_await catalog_.get_environment().transport.call<pb::Empty>(
         address, request, store::kStoreCallTimeout);
     if (response) co_return Status();
+    if (response.has_error(ErrorCode::kDataLoss)) break;
   }
   co_return response.error();
 }
@@ -221,16 +268,22 @@ Future<Result<bool>> TakeMover::move_take(TakeId take_id, pb::ArchiveQueue queue
     if (!status) co_return status.error();
     co_return false;
   }
-  if (queue == pb::ARCHIVE_QUEUE_INCOMPLETE) {
-    // A disk that has a lost chunk can still return, and only the stores would take that in.
-    const auto manifest = co_await read_manifest(*current, store::get_revision(current->state));
-    if (!manifest) co_return manifest.error();
-    if (!manifest->lost_ranges().empty()) co_return false;
-  }
+  const Result<std::vector<pb::Manifest>> manifests = co_await read_manifests(*current);
+  // A disk that has a lost chunk can still return, and only the stores would take that in.
+  if (manifests && queue == pb::ARCHIVE_QUEUE_INCOMPLETE &&
+      !manifests->back().lost_ranges().empty())
+    co_return false;
   Result<TakeListing> listing = co_await reader_.list_take(take_id);
   if (!listing) co_return listing.error();
+  const auto handle_store_error = [&](Error error) -> Future<Result<bool>> {
+    if (error.code != ErrorCode::kDataLoss || !has_newest_revision(*listing, current->state))
+      co_return error;
+    const Status outcome = co_await move_superseded_take(current->state, *listing);
+    co_return outcome ? Result<bool>(true) : outcome.error();
+  };
+  if (!manifests && !listing->is_deleted) co_return co_await handle_store_error(manifests.error());
   Status status = Error{ErrorCode::kDataLoss, "the archive has the take's tombstone"};
-  if (!listing->is_deleted) status = co_await verify_copy(*current, *listing);
+  if (!listing->is_deleted) status = co_await verify_copy(current->state, *manifests, *listing);
   if (status.has_error(ErrorCode::kDataLoss)) {
     // Writes every file again, except the revisions' documents, which are never replaced.
     listing->files.clear();
@@ -239,9 +292,10 @@ Future<Result<bool>> TakeMover::move_take(TakeId take_id, pb::ArchiveQueue queue
     if (!state) co_return state.error();
     if (!store::is_readable(*state)) co_return false;
   }
-  // From here on the bucket is not needed, so its failure cannot leave the take frozen.
-  if (status) status = co_await finalize_take(*current);
   if (!status) co_return status.error();
+  // From here on the bucket is not needed, so its failure cannot leave the take frozen.
+  status = co_await finalize_take(*current);
+  if (!status) co_return co_await handle_store_error(status.error());
   const Result<QuorumState> final = co_await catalog_.read_confirmed_state(take_id);
   if (!final) co_return final.error();
   if (!store::is_readable(final->state) ||
@@ -251,12 +305,7 @@ Future<Result<bool>> TakeMover::move_take(TakeId take_id, pb::ArchiveQueue queue
   const auto contents =
       co_await catalog_.read_from_replica<pb::ListRevisionsResponse>(*final, request);
   if (!contents) co_return contents.error();
-  auto marker = store::make_take_message<pb::TakeState>(take_id);
-  marker.set_is_deleted(true);
-  marker.mutable_archive()->set_is_moved(true);
-  *marker.mutable_archive()->mutable_chunks() = contents->chunks();
-  const pb::TakeState state = store::merge_states(final->state, marker);
-  status = co_await catalog_.write_state(state);
+  status = co_await catalog_.write_state(make_marker(final->state, contents->chunks()));
   if (!status) co_return status.error();
   co_return true;
 }

@@ -9,15 +9,22 @@ namespace cuckoo::archive {
 /// and each can stop at any point. models/archive.pml checks the order of the steps.
 class TakeMover {
  public:
-  TakeMover(store::TakeCatalog& catalog, objects::ObjectStore& bucket)
+  /// Unless the bucket `is_durable`, copy_take() and record_removals() make the stores drop
+  /// nothing.
+  TakeMover(store::TakeCatalog& catalog, objects::ObjectStore& bucket, bool is_durable)
       : catalog_(catalog),
         bucket_(bucket),
         reader_(bucket),
-        writer_(catalog.get_environment().scheduler, bucket) {}
+        writer_(catalog.get_environment().scheduler, bucket),
+        is_durable_(is_durable) {}
 
   /// Gives the archive the revisions and removals that it lacks, and records that on the stores.
   /// Returns the take's state.
   Future<Result<pb::TakeState>> copy_take(TakeId take_id);
+  /// Like copy_take(), but only for the removals.
+  Future<Result<pb::TakeState>> record_removals(TakeId take_id) {
+    return record_progress(take_id, pb::ArchiveProgress(), {});
+  }
   /// Verifies the archive's copy, and then has the stores drop the take. Returns false if the take
   /// is not in `queue`, lacks a lost chunk, or has changed meanwhile.
   Future<Result<bool>> move_take(TakeId take_id, pb::ArchiveQueue queue);
@@ -26,21 +33,35 @@ class TakeMover {
 
  private:
   Future<Result<std::vector<uint32_t>>> list_revisions(store::QuorumState current);
-  Future<Result<pb::Manifest>> read_manifest(store::QuorumState current, uint32_t number);
-  /// Copies what `listing` lacks. Returns the progress that the newest revision stands for.
+  /// Copies what `listing` lacks. Returns the progress that the newest revision stands for, or an
+  /// empty one if the take has changed meanwhile.
   Future<Result<pb::ArchiveProgress>> copy_revisions(store::QuorumState current,
                                                      TakeListing listing);
-  /// `stems` has the parts of the stems that are copied already, by hash and member.
-  Future<Status> copy_revision(store::QuorumState current, uint32_t number, TakeListing& listing,
+  /// `stems` has the parts of the stems that are copied already, by hash and member. Fails with
+  /// kConflict if the bucket has that revision.
+  Future<Status> copy_revision(store::QuorumState current, pb::Manifest manifest,
+                               TakeListing& listing,
                                std::map<std::string, pb::ArchivedMember>& stems);
   Future<Result<pb::TakeState>> copy_take_files(store::QuorumState current, TakeListing listing);
-  Future<Status> verify_copy(store::QuorumState current, TakeListing listing);
+  /// Exchanges removals between the stores and the bucket, purges `entries` if those mask them, and
+  /// records `progress`.
+  Future<Result<pb::TakeState>> record_progress(TakeId take_id,
+                                                Result<pb::ArchiveProgress> progress,
+                                                std::set<IndexEntry> entries);
+  /// Moves a take that is_superseded(), or that is damaged on the stores. All of its chunks then
+  /// count as late ones.
+  Future<Status> move_superseded_take(pb::TakeState state, TakeListing listing);
+  /// Returns every revision, oldest first.
+  Future<Result<std::vector<pb::Manifest>>> read_manifests(store::QuorumState current);
+  Future<Status> verify_copy(pb::TakeState state, std::vector<pb::Manifest> manifests,
+                             TakeListing listing);
   Future<Status> finalize_take(store::QuorumState current);
 
   store::TakeCatalog& catalog_;
   objects::ObjectStore& bucket_;
   ArchiveReader reader_;
   ArchiveWriter writer_;
+  const bool is_durable_;
   uint64_t copied_revision_count_ = 0;
 };
 

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include "store/client/take_catalog.h"
+#include "store/replica/take_table.h"
 
 namespace cuckoo::archive {
 namespace {
@@ -39,7 +40,7 @@ ArchiveCluster::ArchiveCluster(uint64_t seed, store::StoreOptions options,
     : StoreCluster(store_count, seed, options) {
   bucket.objects = std::move(objects);
   // Only a coordinator has a share of the placement groups.
-  reader_.emplace(*this, "reader", pb::NODE_ROLE_UNSPECIFIED, ArchiveOptions());
+  reader_.emplace(*this, "reader", pb::NODE_ROLE_UNSPECIFIED, kMoveAtOnce);
   plain_client = exchange_client(std::move(reader_->client));
   run_for(100ms);
 }
@@ -58,11 +59,73 @@ void ArchiveCluster::start_coordinators(ArchiveOptions options) {
   for (size_t index = 0; index < coordinators.size(); ++index) start_coordinator(index, options);
 }
 
+void ArchiveCluster::stop_coordinators() {
+  for (auto& coordinator : coordinators) coordinator.reset();
+}
+
+ArchiveCluster::DiskImages ArchiveCluster::copy_disks() {
+  run_for(2s);
+  DiskImages images;
+  for (const Store& store : stores) images.push_back(store.disk.copy_image());
+  return images;
+}
+
+void ArchiveCluster::restore_disks(const DiskImages& images) {
+  options.accepts_data_loss = true;
+  for (size_t index = 0; index < stores.size(); ++index) kill_store(index);
+  for (size_t index = 0; index < stores.size(); ++index) {
+    stores[index].disk.restore_image(images.at(index));
+    start_store(index);
+  }
+  options.accepts_data_loss = false;
+  run_for(15s);
+}
+
+void ArchiveCluster::close_room(RoomId room_id) {
+  CUCKOO_CHECK(
+      simulation.etcd.get_key_space().commit({.deletes = {cluster::get_room_key(room_id)}}));
+}
+
 void ArchiveCluster::advance_coordinator_clocks(Duration step) {
   clock_offset_ += step;
+  reader_->node.process.jump_wall_clock(step);
   for (auto& coordinator : coordinators) {
     if (coordinator) coordinator->node.process.jump_wall_clock(step);
   }
+}
+
+void ArchiveCluster::advance_store_clocks(Duration step) {
+  for (Store& store : stores) {
+    if (store.node) store.node->process.jump_wall_clock(step);
+  }
+}
+
+std::set<TakeId> ArchiveCluster::list_stored_takes() const {
+  std::set<TakeId> take_ids;
+  for (const Store& store : stores) {
+    if (!store.node) continue;
+    for (const auto& [key, entry] : store.disk.copy_image()) {
+      if (key.front() != static_cast<char>(store::TakeIndex::kStates)) continue;
+      std::string_view bytes = std::string_view(key).substr(1);
+      const TakeId take_id = store::consume_take_id(bytes);
+      if (take_id != store::get_expiry_take_id(take_id.room_id)) take_ids.insert(take_id);
+    }
+  }
+  return take_ids;
+}
+
+bool ArchiveCluster::append_to_replica(size_t store_index, const store::FrameId& frame) {
+  appended_frames.insert(frame);
+  const std::string payload = store::make_payload(frame);
+  std::string blob = store::start_blob();
+  store::append_chunk_frame(blob, {frame.member_id, frame.frame_index, payload});
+  pb::AppendRequest request;
+  *request.add_chunks() = store::finish_member_chunk(
+      blob, frame.take_id, {frame.segment},
+      store::make_description(frame.take_id, 0).participants(frame.member_id - 1));
+  request.add_group_epochs(store::get_group(*get_map(), frame.take_id.room_id).epoch());
+  const auto response = wait_for(call_store<pb::AppendResponse>(store_index, request, 1s));
+  return response && response->outcomes(0) == pb::APPEND_SYNCED;
 }
 
 TakeId ArchiveCluster::record_take(uint32_t frame_count, bool is_complete,
@@ -81,6 +144,12 @@ TakeId ArchiveCluster::record_take(uint32_t frame_count, bool is_complete,
   for (pb::Participant& participant : *description.mutable_participants())
     participant.set_is_complete(is_complete);
   wait_for(start_seal(description));
+  simulator::KeySpace& key_space = simulation.etcd.get_key_space();
+  const std::string room_key = cluster::get_room_key(take_id->room_id);
+  pb::RoomRecord record;
+  record.ParseFromString(key_space.get_entry(room_key).value);
+  record.clear_open_takes();
+  CUCKOO_CHECK(key_space.commit({.puts = {{room_key, record.SerializeAsString()}}}));
   return *take_id;
 }
 
@@ -95,7 +164,11 @@ testing::AssertionResult ArchiveCluster::wait_until_moved(const std::vector<Take
                                                           Duration timeout) {
   const Time deadline = simulation.world.get_true_time() + timeout;
   for (const TakeId take_id : take_ids) {
-    for (; !read_state(take_id).is_deleted(); run_for(500ms)) {
+    const auto has_left = [&] {
+      const auto current = wait_for(get_client().get_catalog().read_state(take_id));
+      return current && !store::is_readable(current->state) && !current->has_open_replica;
+    };
+    for (; !has_left(); run_for(500ms)) {
       if (simulation.world.get_true_time() < deadline) continue;
       return testing::AssertionFailure() << "not moved: " << read_state(take_id).DebugString();
     }

@@ -39,7 +39,18 @@ class ArchiveCluster : public store::StoreCluster {
   /// Also restarts them.
   void start_coordinators(ArchiveOptions options = kMoveAtOnce);
   void start_coordinator(size_t index, ArchiveOptions options);
+  void stop_coordinators();
   void advance_coordinator_clocks(Duration step);
+  /// A restart undoes it.
+  void advance_store_clocks(Duration step);
+
+  using DiskImages = std::vector<harness::SimulatedDisk::Image>;
+  /// First waits until every replica has the last writes.
+  DiskImages copy_disks();
+  /// Restarts all stores at once with `accepts_data_loss`, and waits for their quorums.
+  void restore_disks(const DiskImages& images);
+  /// Deletes the room's record.
+  void close_room(RoomId room_id);
 
   TakeId record_take(uint32_t frame_count = 20, bool is_complete = true,
                      std::optional<TakeId> take_id = {});
@@ -51,6 +62,11 @@ class ArchiveCluster : public store::StoreCluster {
   /// A new cluster that has only this one's bucket, and expects the same frames.
   std::unique_ptr<ArchiveCluster> restore_cluster();
   Result<VerificationReport> verify_bucket(bool purges = false);
+
+  /// The takes of which a running store has a state.
+  [[nodiscard]] std::set<TakeId> list_stored_takes() const;
+  /// Gives one store a chunk with `frame`, which is then not saved.
+  bool append_to_replica(size_t store_index, const store::FrameId& frame);
 
   /// The keys that contain `text`, or whose content does.
   [[nodiscard]] std::vector<std::string> find_objects(std::string_view text) const;

@@ -74,6 +74,8 @@ TEST(ArchiveMove, LeavesNothingToRepairOrCompare) {
   cluster.stores[2].disk.wipe_contents();
   ASSERT_TRUE(cluster.wait_until_settled());
   EXPECT_THAT(cluster.count_copies(), IsEmpty());
+  cluster.advance_store_clocks(store::kUploadEnd);
+  cluster.run_for(130s);
   for (size_t index = 0; index < 3; ++index) {
     EXPECT_EQ(cluster.sum_metric(index, "cuckoo_store_incomplete_takes"), 0);
     EXPECT_EQ(cluster.sum_metric(index, "cuckoo_store_corrupt_blobs_total"), 0);
@@ -197,6 +199,27 @@ TEST(ArchiveMove, FrozenReplicaRefusesChunksEvenIfItMissedTheSeal) {
   EXPECT_FALSE(cluster.wait_until_saved(5s));
 }
 
+TEST(ArchiveMove, MergesAChunkThatOnlyAReplicaOutsideTheLastSealHas) {
+  for (const bool has_expired : {false, true}) {
+    ArchiveCluster cluster;
+    const TakeId take_id = cluster.record_take();
+    cluster.run_for(2s);
+    const store::FrameId frame{take_id, 2, take_id.number, 50};
+    ASSERT_TRUE(cluster.append_to_replica(0, frame));
+    cluster.kill_store(0);
+    cluster.start_coordinators();
+    ASSERT_TRUE(cluster.wait_until_moved({take_id}));
+    if (has_expired) {
+      cluster.advance_store_clocks(store::kUploadEnd);
+      cluster.run_for(130s);
+    }
+    cluster.start_store(0);
+    cluster.run_for(1min);
+    EXPECT_THAT(cluster.count_copies(), IsEmpty());
+    EXPECT_THAT(*cluster.restore_cluster()->read_take(take_id), testing::Contains(frame));
+  }
+}
+
 TEST(ArchiveMove, LeavesATakeWithALostChunkOnTheStores) {
   ArchiveCluster cluster;
   const TakeId take_id = cluster.draw_take_id();
@@ -213,6 +236,20 @@ TEST(ArchiveMove, LeavesATakeWithALostChunkOnTheStores) {
 
   cluster.stores[0].disk.restore_image(old_image);
   EXPECT_TRUE(cluster.wait_until_moved({take_id}, 5min));
+  EXPECT_TRUE(cluster.verify_take(take_id));
+}
+
+TEST(ArchiveMove, ServesAndMovesATakeThatIsDamagedOnAllStoresAfterItsCopy) {
+  ArchiveCluster cluster;
+  const TakeId take_id = cluster.record_take();
+  cluster.start_coordinators({});
+  cluster.run_for(5s);
+  for (auto& store : cluster.stores) store.disk.truncate_blobs(1 << 20);
+  EXPECT_TRUE(cluster.wait_for(cluster.plain_client->read_stem(take_id, 1, {}))
+                  .has_error(ErrorCode::kDataLoss));
+  EXPECT_TRUE(cluster.verify_take(take_id));
+  cluster.start_coordinators();
+  ASSERT_TRUE(cluster.wait_until_moved({take_id}));
   EXPECT_TRUE(cluster.verify_take(take_id));
 }
 

@@ -1,4 +1,4 @@
-#include <fmt/core.h>
+#include <gmock/gmock.h>
 
 #include "archive/layout.h"
 #include "store/client/take_state.h"
@@ -9,7 +9,7 @@ namespace cuckoo::archive {
 namespace {
 
 /// Records, uploads, deletes, erases and reads while the bucket, the coordinators and one store
-/// fail. Only user-2 is erased, and only user-1 uploads.
+/// fail, all disks are rolled back, and states expire. Only user-2 is erased.
 class ArchiveFaultRun {
  public:
   explicit ArchiveFaultRun(uint64_t seed)
@@ -57,7 +57,7 @@ class ArchiveFaultRun {
     simulator::Bucket::Faults& faults = cluster_.bucket.faults;
     auto& coordinator = cluster_.coordinators[draw_index(2)];
     harness::SimulatedDisk& disk = cluster_.stores[target_index_].disk;
-    switch (draw_index(12)) {
+    switch (draw_index(17)) {
       case 0:
         faults = {.failure_probability = 0.1, .lost_reply_probability = 0.1};
         return;
@@ -68,7 +68,9 @@ class ArchiveFaultRun {
         faults = {.delay_probability = 1, .max_delay = 300ms, .corruption_probability = 0.05};
         return;
       case 3:
+        // An outage of a day outlasts the delayed writes.
         faults.is_down = true;
+        cluster_.run_for(40s);
         return cluster_.advance_coordinator_clocks(24h);
       case 4:
         return cluster_.start_coordinator(draw_index(2), options_);
@@ -81,6 +83,19 @@ class ArchiveFaultRun {
       case 8:
         return cluster_.stores[target_index_].node->process.stall_for(
             Duration(draw_index(10s / 1ns)));
+      case 9:
+        cluster_.advance_store_clocks(9 * 24h);
+        return cluster_.run_for(Duration(draw_index(130s / 1ns)));
+      case 10:
+        return roll_back_archived_writes();
+      case 11:
+        return roll_back_removal();
+      case 12:
+        if (takes_.empty()) return;
+        std::ignore = cluster_.append_to_replica(
+            target_index_, {takes_[draw_index(takes_.size())].id, MemberId(1 + draw_index(2)), 1,
+                            uint32_t(200 + draw_index(100))});
+        return;
       default:
         faults = {};
     }
@@ -92,26 +107,73 @@ class ArchiveFaultRun {
       take.annotations->start_random_call(cluster_.get_client(), cluster_.get_random());
   }
 
+  /// Outlasts the delayed writes. A restart forgets the delays of the retries.
+  void end_faults() {
+    cluster_.bucket.faults = {};
+    cluster_.run_for(40s);
+    cluster_.start_coordinators(options_);
+  }
+
+  /// The archive has everything by then, so the old disks may change no answer.
+  void roll_back_archived_writes() {
+    if (old_images_.empty()) return void(old_images_ = cluster_.copy_disks());
+    end_faults();
+    cluster_.run_for(20s);
+    restore_disks(std::exchange(old_images_, {}));
+  }
+
+  /// The archive can be behind, so only a removal that is acknowledged must stay.
+  void roll_back_removal() {
+    // This can undo an annotation that a read has shown, but that was not acknowledged.
+    if (takes_.empty() || cluster_.stores.size() != store::kReplicaCount || annotates_takes_)
+      return;
+    cluster_.run_for(20s);
+    const ArchiveCluster::DiskImages images = cluster_.copy_disks();
+    for (size_t count = 1 + draw_index(2); count > 0; --count) {
+      draw_index(3) == 0 ? delete_take(takes_[draw_index(takes_.size())]) : erase_user();
+      if (draw_index(2) == 0) cluster_.bucket.faults = {};
+    }
+    restore_disks(images);
+  }
+
+  /// A newer disk would show that the others have lost writes, and the group would wait.
+  void restore_disks(const ArchiveCluster::DiskImages& images) {
+    cluster_.restore_disks(images);
+    old_image_ = images[target_index_];
+  }
+
+  static void record_removal(Removal& removal, bool is_acknowledged) {
+    removal = std::max(removal, is_acknowledged ? Removal::kAcknowledged : Removal::kStarted);
+  }
+
+  void delete_take(Take& take) {
+    const Status status = cluster_.wait_for(cluster_.get_client().delete_take(take.id));
+    EXPECT_FALSE(status.has_error(ErrorCode::kNotFound));
+    record_removal(take.deletion, static_cast<bool>(status));
+  }
+
+  void erase_user() {
+    const auto erasure = cluster_.wait_for(cluster_.get_client().erase_user("user-2"));
+    for (Take& take : takes_) record_removal(take.erasure, static_cast<bool>(erasure));
+  }
+
   void run_operation() {
     const size_t choice = draw_index(12);
     if (takes_.empty() || (choice < 4 && takes_.size() < 8))
       return takes_.push_back({cluster_.record_take(20, draw_index(4) != 0)});
     Take& take = takes_[draw_index(takes_.size())];
-    const auto record_removal = [](Removal& removal, bool is_acknowledged) {
-      removal = std::max(removal, is_acknowledged ? Removal::kAcknowledged : Removal::kStarted);
-    };
     if (choice == 10) {
-      const Status status = cluster_.wait_for(cluster_.get_client().delete_take(take.id));
-      EXPECT_FALSE(status.has_error(ErrorCode::kNotFound));
-      record_removal(take.deletion, static_cast<bool>(status));
+      delete_take(take);
     } else if (choice == 11) {
-      const auto erasure = cluster_.wait_for(cluster_.get_client().erase_user("user-2"));
-      for (Take& entry : takes_) record_removal(entry.erasure, static_cast<bool>(erasure));
+      erase_user();
     } else {
+      const MemberId member_id = choice == 9 ? 2 : 1;
       take.next_frame_index += 2;
-      const Status status =
-          cluster_.upload_range(take.id, take.next_frame_index - 2, take.next_frame_index);
-      EXPECT_FALSE(status.has_error(ErrorCode::kPermissionDenied));
+      const Status status = cluster_.upload_range(take.id, take.next_frame_index - 2,
+                                                  take.next_frame_index, member_id);
+      const Removal erasure = member_id == 2 ? take.erasure : Removal::kNone;
+      EXPECT_FALSE(status.has_error(ErrorCode::kPermissionDenied) && erasure == Removal::kNone);
+      EXPECT_FALSE(status && erasure >= Removal::kObserved);
       EXPECT_FALSE(status.has_error(ErrorCode::kNotFound) && take.deletion == Removal::kNone);
       EXPECT_FALSE(status && take.deletion >= Removal::kObserved);
     }
@@ -136,18 +198,17 @@ class ArchiveFaultRun {
   }
 
   void check_outcome() {
-    cluster_.bucket.faults = {};
-    // Outlasts the delayed writes. A restart forgets the delays of the retries.
-    cluster_.run_for(40s);
+    end_faults();
     for (const Take& take : takes_) {
       while (take.annotations->has_pending_call()) cluster_.run_for(1s);
     }
-    cluster_.advance_coordinator_clocks(9 * 24h);
-    cluster_.start_coordinators(options_);
+    cluster_.advance_coordinator_clocks(400 * 24h);
     std::vector<TakeId> take_ids;
     std::ranges::transform(takes_, std::back_inserter(take_ids), &Take::id);
     ASSERT_TRUE(cluster_.wait_until_moved(take_ids, 5min));
     cluster_.run_for(65s);
+    cluster_.advance_store_clocks(1000 * 24h);
+    cluster_.run_for(130s);
     for (Take& take : takes_) check_read(cluster_, take);
     std::erase_if(cluster_.saved_frames, [&](const auto& entry) {
       const Take& take = *std::ranges::find(takes_, entry.first.take_id, &Take::id);
@@ -167,19 +228,19 @@ class ArchiveFaultRun {
       const auto page = cluster->wait_for(cluster->get_client().list_user_takes("user-1", "", 100));
       EXPECT_EQ(page->manifests.size(), kept_count);
     }
-    // Only an upload that missed the final seal can remain, in quarantine.
-    for (const auto& [frame, copy_count] : cluster_.count_copies()) {
-      const Take& take = *std::ranges::find(takes_, frame.take_id, &Take::id);
-      EXPECT_LT(take.deletion, Removal::kObserved);
-      EXPECT_GE(frame.frame_index, Take().next_frame_index);
-    }
-    EXPECT_EQ(cluster_.verify_bucket()->damaged_take_count, 0);
+    EXPECT_THAT(cluster_.count_copies(), testing::IsEmpty());
+    for (const TakeId take_id : cluster_.list_stored_takes())
+      ADD_FAILURE() << "a store keeps " << cluster_.read_state(take_id).ShortDebugString();
+    const Result<VerificationReport> report = cluster_.verify_bucket();
+    EXPECT_EQ(report->damaged_take_count, 0);
+    EXPECT_EQ(report->unpurged_take_count, 0);
   }
 
   ArchiveCluster cluster_;
   const ArchiveOptions options_;
   const size_t target_index_;
   harness::SimulatedDisk::Image old_image_;
+  ArchiveCluster::DiskImages old_images_;
   std::vector<Take> takes_;
   bool annotates_takes_ = false;
 };

@@ -1,7 +1,6 @@
 #include <gmock/gmock.h>
 
 #include "archive/layout.h"
-#include "store/client/blob_format.h"
 #include "store/client/take_catalog.h"
 #include "tests/archive/archive_cluster.h"
 
@@ -122,25 +121,17 @@ TEST_P(ArchiveRemoval, IsNotReportedUntilTheArchiveHasItAndGetsThereByItself) {
 /// Moves a take, removes user-2 from it, and restores all disks to their state before the copy.
 TakeId roll_back_removal(ArchiveCluster& cluster, bool deletes_take) {
   const TakeId take_id = cluster.record_take();
-  cluster.run_for(2s);
-  std::vector<harness::SimulatedDisk::Image> images(3);
-  for (size_t index = 0; index < 3; ++index)
-    images[index] = cluster.stores[index].disk.copy_image();
+  const auto images = cluster.copy_disks();
   cluster.start_coordinators();
   EXPECT_TRUE(cluster.wait_until_moved({take_id}));
   EXPECT_TRUE(remove_second_user(cluster, take_id, deletes_take));
-  for (auto& coordinator : cluster.coordinators) coordinator.reset();
-  for (size_t index = 0; index < 3; ++index) cluster.kill_store(index);
-  for (size_t index = 0; index < 3; ++index) {
-    cluster.stores[index].disk.restore_image(images[index]);
-    cluster.start_store(index);
-  }
-  cluster.run_for(30s);
+  cluster.stop_coordinators();
+  cluster.restore_disks(images);
   return take_id;
 }
 
 TEST_P(ArchiveRemoval, ReachesThreeOldDisksWhenTheArchiverSeesThem) {
-  ArchiveCluster cluster(1, {.accepts_data_loss = true});
+  ArchiveCluster cluster;
   const TakeId take_id = roll_back_removal(cluster, GetParam());
   cluster.start_coordinators();
   cluster.run_for(30s);
@@ -150,7 +141,7 @@ TEST_P(ArchiveRemoval, ReachesThreeOldDisksWhenTheArchiverSeesThem) {
 }
 
 TEST_P(ArchiveRemoval, IsNotUndoneByThreeOldDisksBeforeTheArchiverSeesThem) {
-  ArchiveCluster cluster(1, {.accepts_data_loss = true});
+  ArchiveCluster cluster;
   const TakeId take_id = roll_back_removal(cluster, GetParam());
   store::StoreClient& client = cluster.get_client();
   cluster.bucket.faults.is_down = true;
@@ -167,17 +158,11 @@ TEST_P(ArchiveRemoval, ReachesAChunkThatTheArchiveLacksAndThatIsKeptUntilThen) {
   const TakeId take_id = cluster.record_take();
   cluster.run_for(2s);
   const store::FrameId frame{take_id, 2, take_id.number, 50};
-  const std::string payload = store::make_payload(frame);
-  std::string blob = store::start_blob();
-  store::append_chunk_frame(blob, {frame.member_id, frame.frame_index, payload});
-  pb::AppendRequest request;
-  *request.add_chunks() = store::finish_member_chunk(
-      blob, take_id, {frame.segment}, store::make_description(take_id, 0).participants(1));
-  request.add_group_epochs(store::get_group(*cluster.get_map(), take_id.room_id).epoch());
-  ASSERT_TRUE(cluster.wait_for(cluster.call_store<pb::AppendResponse>(0, request, 1s)));
+  ASSERT_TRUE(cluster.append_to_replica(0, frame));
   cluster.kill_store(0);
   cluster.start_coordinators();
   ASSERT_TRUE(cluster.wait_until_moved({take_id}));
+  cluster.stop_coordinators();
   cluster.start_store(0);
   ASSERT_TRUE(cluster.wait_until_settled());
   const auto has_only_that_frame = testing::ElementsAre(testing::Key(frame));

@@ -135,6 +135,11 @@ Detached StoreCluster::replace_etcd() {
 
 void StoreCluster::register_take(TakeId take_id) {
   pb::RoomRecord record;
+  record.ParseFromString(
+      simulation.etcd.get_key_space().get_entry(cluster::get_room_key(take_id.room_id)).value);
+  if (record.clock_origin_unix_ms() == 0)
+    record.set_clock_origin_unix_ms(to_unix_ms(caller_nodes_.front().process.get_wall_time()));
+  record.clear_open_takes();
   record.add_open_takes()->set_number(take_id.number);
   CUCKOO_CHECK(simulation.etcd.get_key_space().commit(
       {.puts = {{cluster::get_room_key(take_id.room_id), record.SerializeAsString()}}}));
@@ -159,11 +164,13 @@ void StoreCluster::append_range(TakeId take_id, uint32_t first_index, uint32_t e
   }
 }
 
-Status StoreCluster::upload_range(TakeId take_id, uint32_t first_index, uint32_t end_index) {
-  TakeAddition addition{take_id, make_description(take_id, 0).participants(0)};
+Status StoreCluster::upload_range(TakeId take_id, uint32_t first_index, uint32_t end_index,
+                                  MemberId member_id) {
+  TakeAddition addition{take_id, make_description(take_id, 0).participants(member_id - 1)};
+  addition.is_take_finished = true;
   std::map<FrameId, std::string> payloads;
   for (uint32_t index = first_index; index < end_index; ++index) {
-    const FrameId frame{take_id, 1, take_id.number, index};
+    const FrameId frame{take_id, member_id, take_id.number, index};
     addition.frames.push_back({{frame.segment, index}, payloads[frame] = make_payload(frame)});
     appended_frames.insert(frame);
   }

@@ -98,8 +98,9 @@ class StoreCluster {
   /// Appends positions [first_index, end_index) of make_description()'s members at once.
   void append_range(TakeId take_id, uint32_t first_index, uint32_t end_index,
                     size_t writer_index = 0);
-  /// Uploads positions [first_index, end_index) of member 1, which count as saved if that succeeds.
-  Status upload_range(TakeId take_id, uint32_t first_index, uint32_t end_index);
+  /// Uploads positions [first_index, end_index), which count as saved if that succeeds.
+  Status upload_range(TakeId take_id, uint32_t first_index, uint32_t end_index,
+                      MemberId member_id = 1);
   /// Repeats the seal, as a mixer does, until it succeeds.
   Future<> start_seal(pb::TakeDescription description, size_t writer_index = 0);
   /// Records, saves and seals takes in random rooms.

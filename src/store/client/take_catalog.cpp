@@ -25,6 +25,7 @@ QuorumState merge_answers(const pb::PlacementMap& map, TakeId take_id,
     const int64_t open_unix_ms = response.disk_open_unix_ms();
     result.min_disk_open_unix_ms = std::min(result.min_disk_open_unix_ms, open_unix_ms);
     result.max_disk_open_unix_ms = std::max(result.max_disk_open_unix_ms, open_unix_ms);
+    result.expired_unix_ms = std::max(result.expired_unix_ms, response.expired_unix_ms());
     if (!is_readable(response.state())) continue;
     result.addresses.push_back(map.stores(index).address());
     std::erase(holders, index);
@@ -37,7 +38,7 @@ QuorumState merge_answers(const pb::PlacementMap& map, TakeId take_id,
   return result;
 }
 
-Future<Result<QuorumState>> query_state(QuorumCaller caller, TakeId take_id) {
+Future<Result<QuorumState>> query_state(QuorumCaller caller, TakeId take_id, bool has_archive) {
   const pb::PlacementGroup& group = get_group(caller.get_map(), take_id.room_id);
   auto request = make_take_message<pb::TakeStateRequest>(take_id);
   request.set_group_epoch(group.epoch());
@@ -48,7 +49,9 @@ Future<Result<QuorumState>> query_state(QuorumCaller caller, TakeId take_id) {
       caller.call_stores<pb::TakeStateResponse>(get_holders(group), request, is_sufficient);
   const auto answers = co_await round;
   if (!answers) co_return answers.error();
-  co_return merge_answers(caller.get_map(), take_id, *answers);
+  QuorumState current = merge_answers(caller.get_map(), take_id, *answers);
+  if (current.expired_unix_ms != 0 && !has_archive) co_return make_no_archive_error();
+  co_return current;
 }
 
 Future<Status> append_to_quorum(QuorumCaller caller, pb::AppendRequest request) {
@@ -174,7 +177,7 @@ Future<Status> TakeCatalog::append_chunks(pb::AppendRequest request) {
 
 Future<Result<QuorumState>> TakeCatalog::read_state(TakeId take_id) {
   return retry_quorum_call<QuorumState>(
-      [take_id](const QuorumCaller& caller) { return query_state(caller, take_id); });
+      [=, this](const QuorumCaller& caller) { return query_state(caller, take_id, has_archive_); });
 }
 
 Future<Result<QuorumState>> TakeCatalog::read_confirmed_state(TakeId take_id) {

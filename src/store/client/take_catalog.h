@@ -28,6 +28,8 @@ struct QuorumState {
   /// The earliest and the latest time at which a holder that has answered last opened its files.
   int64_t min_disk_open_unix_ms = INT64_MAX;
   int64_t max_disk_open_unix_ms = INT64_MIN;
+  /// The states of the group's archived takes that ended up to this time can have expired, or 0.
+  int64_t expired_unix_ms = 0;
 };
 
 /// A change that reached one replica spreads to the others.

@@ -5,8 +5,10 @@
 #include <set>
 #include <tuple>
 
+#include "protocol/capture.h"
 #include "protocol/crypto.h"
 #include "store/client/blob_format.h"
+#include "store/client/placement_map.h"
 #include "store/client/take_annotations.h"
 
 namespace cuckoo::store {
@@ -44,6 +46,29 @@ void merge_state_annotations(const pb::TakeState& left, const pb::TakeState& rig
   }
 }
 
+BlobRuns unite_runs(const BlobRuns& left, const BlobRuns& right) {
+  std::vector<const pb::BlobRun*> runs;
+  for (const BlobRuns* source : {&left, &right}) {
+    for (const pb::BlobRun& run : *source) runs.push_back(&run);
+  }
+  const auto get_first_key = [](const pb::BlobRun* run) {
+    return BlobKey{run->segment(), run->block_index(), run->first_id()};
+  };
+  std::ranges::sort(runs, {}, get_first_key);
+  BlobRuns united;
+  pb::BlobRun* last = nullptr;
+  for (const pb::BlobRun* run : runs) {
+    if (last != nullptr && get_first_key(last).has_same_block(get_first_key(run)) &&
+        run->first_id() - last->first_id() <= last->count()) {
+      last->set_count(
+          std::max<uint32_t>(last->count(), run->first_id() - last->first_id() + run->count()));
+    } else {
+      last = &(*united.Add() = *run);
+    }
+  }
+  return united;
+}
+
 /// A deletion outranks a move.
 pb::TakeState merge_into_tombstone(const pb::TakeState& left, const pb::TakeState& right) {
   auto tombstone = make_take_message<pb::TakeState>(to_take_id(left.take()));
@@ -53,21 +78,18 @@ pb::TakeState merge_into_tombstone(const pb::TakeState& left, const pb::TakeStat
     merge_erasures(left, right, tombstone);
     merge_state_annotations(left, right, tombstone);
     tombstone.mutable_archive()->set_is_moved(true);
-    // Two lists differ only after a rollback of all replicas, and the archive then has both.
-    const auto& left_runs = left.archive().chunks();
-    const auto& right_runs = right.archive().chunks();
-    const auto get_rank = [](const pb::BlobRun& run) {
-      return std::tuple(run.segment(), run.block_index(), run.first_id(), run.count());
-    };
     *tombstone.mutable_archive()->mutable_chunks() =
-        std::ranges::lexicographical_compare(left_runs, right_runs, {}, get_rank, get_rank)
-            ? right_runs
-            : left_runs;
+        unite_runs(left.archive().chunks(), right.archive().chunks());
     tombstone.mutable_archive()->set_erasure_count(
         std::max(left.archive().erasure_count(), right.archive().erasure_count()));
   } else if (left.archive().has_tombstone() || right.archive().has_tombstone()) {
     tombstone.mutable_archive()->set_has_tombstone(true);
+    tombstone.mutable_archive()->set_expired_unix_ms(
+        std::max(left.archive().expired_unix_ms(), right.archive().expired_unix_ms()));
   }
+  if (const int64_t unix_ms =
+          std::max(left.archive().finish_unix_ms(), right.archive().finish_unix_ms()))
+    tombstone.mutable_archive()->set_finish_unix_ms(unix_ms);
   return tombstone;
 }
 
@@ -84,14 +106,29 @@ pb::ArchiveProgress merge_progress(const pb::ArchiveProgress& left,
 
 }  // namespace
 
+const Duration kUploadEnd = protocol::kUploadPeriod + 24h;
+
+TakeId get_expiry_take_id(RoomId room_id) {
+  return {get_first_room_id(get_group_index(room_id)), UINT32_MAX};
+}
+
+bool has_unarchived_removal(const pb::TakeState& state) {
+  if (is_open(state) || state.archive().has_tombstone()) return false;
+  return state.is_deleted() != is_moved(state) ||
+         get_erased_members(state).size() > state.archive().erasure_count();
+}
+
 std::optional<pb::ArchiveQueue> find_archive_queue(const pb::TakeState& state) {
   const pb::ArchiveProgress& progress = state.archive();
-  if (is_open(state) || progress.has_tombstone()) return std::nullopt;
-  if (get_erased_members(state).size() > progress.erasure_count()) return pb::ARCHIVE_QUEUE_CHANGED;
-  if (!includes_annotations(progress.annotations(), state.annotations()))
+  if (is_open(state)) return std::nullopt;
+  if (has_unarchived_removal(state) ||
+      !includes_annotations(progress.annotations(), state.annotations()))
     return pb::ARCHIVE_QUEUE_CHANGED;
-  if (is_moved(state)) return std::nullopt;
-  if (state.is_deleted() || get_revision(state) > progress.revision() || progress.is_frozen())
+  if (state.is_deleted()) {
+    if (progress.finish_unix_ms() == 0 || progress.expired_unix_ms() != 0) return std::nullopt;
+    return pb::ARCHIVE_QUEUE_EXPIRING;
+  }
+  if (get_revision(state) > progress.revision() || progress.is_frozen())
     return pb::ARCHIVE_QUEUE_CHANGED;
   return progress.awaits_uploads() ? pb::ARCHIVE_QUEUE_INCOMPLETE : pb::ARCHIVE_QUEUE_COMPLETE;
 }
@@ -168,6 +205,11 @@ void add_missing_users(const pb::TakeState& source, pb::TakeState& target) {
 
 Error make_no_take_error(TakeId take_id) {
   return {ErrorCode::kNotFound, "there is no finished take " + format_take_id(take_id)};
+}
+
+Error make_no_archive_error() {
+  return {ErrorCode::kUnavailable,
+          "takes have moved to an archive, which this coordinator's settings lack"};
 }
 
 Error make_unreadable_take_error(const pb::TakeState& state) {

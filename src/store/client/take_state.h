@@ -6,6 +6,7 @@
 #include <tuple>
 
 #include "base/ids.h"
+#include "base/time.h"
 #include "store/client/replica.pb.h"
 
 namespace cuckoo::store {
@@ -29,9 +30,17 @@ inline bool is_open(const pb::TakeState& state) {
 inline bool is_moved(const pb::TakeState& state) { return state.archive().is_moved(); }
 /// started_unix_ms is from one mixer's clock, and sealed_unix_ms from those of two stores.
 inline int64_t get_finish_unix_ms(const pb::TakeState& state) {
-  return std::max(state.started_unix_ms(), state.sealed_unix_ms());
+  return std::max(
+      {state.started_unix_ms(), state.sealed_unix_ms(), state.archive().finish_unix_ms()});
 }
-/// Returns nothing if the take needs no more work from an archiver.
+/// How long after a take's end a client can still upload to it: a day after
+/// protocol::kUploadPeriod.
+extern const Duration kUploadEnd;
+/// Names no take. Its state holds the ArchiveProgress.expired_unix_ms of the room's group.
+TakeId get_expiry_take_id(RoomId room_id);
+/// True if the take has a deletion or an erasure that the archive may lack.
+bool has_unarchived_removal(const pb::TakeState& state);
+/// Returns nothing if the take needs no more work from an archiver, and never expires.
 std::optional<pb::ArchiveQueue> find_archive_queue(const pb::TakeState& state);
 /// `state` must be readable.
 inline uint32_t get_revision(const pb::TakeState& state) { return std::max(state.revision(), 1U); }
@@ -71,6 +80,7 @@ bool has_user(const pb::TakeState& state, MemberId member_id);
 void add_missing_users(const pb::TakeState& source, pb::TakeState& target);
 
 Error make_no_take_error(TakeId take_id);
+Error make_no_archive_error();
 /// kUnavailable for a moved take, and otherwise make_no_take_error().
 Error make_unreadable_take_error(const pb::TakeState& state);
 Error make_no_revision_error(TakeId take_id, uint32_t revision, uint32_t newest_revision);

@@ -5,6 +5,7 @@ namespace {
 
 constexpr char kArchiveQueueTag = 'a';
 constexpr int kArchiveQueuePageTakes = 256;
+constexpr Duration kStateExpiryInterval = 1min;
 
 std::string make_queue_key(pb::ArchiveQueue queue, uint32_t group_index, int64_t unix_ms) {
   std::string key{kArchiveQueueTag, static_cast<char>(queue), static_cast<char>(group_index)};
@@ -12,20 +13,120 @@ std::string make_queue_key(pb::ArchiveQueue queue, uint32_t group_index, int64_t
   return key;
 }
 
-}  // namespace
-
-std::optional<std::string> make_archive_queue_key(const pb::TakeState& state) {
-  const std::optional<pb::ArchiveQueue> queue = find_archive_queue(state);
-  if (!queue) return std::nullopt;
-  std::string key =
-      make_queue_key(*queue, get_group_index(state.take().room_id()), get_finish_unix_ms(state));
-  append_take_id(key, to_take_id(state.take()));
+std::string make_entry_key(pb::ArchiveQueue queue, TakeId take_id, int64_t unix_ms = 0) {
+  std::string key = make_queue_key(queue, get_group_index(take_id.room_id), unix_ms);
+  append_take_id(key, take_id);
   return key;
 }
 
-ArchiveQueueService::ArchiveQueueService(Replica& replica, const ChangeFeed& change_feed)
+TakeId parse_entry_key(std::string_view key) {
+  key.remove_prefix(key.size() - kEncodedTakeIdBytes);
+  return consume_take_id(key);
+}
+
+bool is_expired(DiskReader& reader, const pb::TakeState& state) {
+  return find_archive_queue(state) == pb::ARCHIVE_QUEUE_EXPIRING &&
+         get_finish_unix_ms(state) <= read_expired_unix_ms(reader, state.take().room_id());
+}
+
+}  // namespace
+
+void add_archive_queue_keys(const pb::TakeState& state, std::vector<std::string>& keys) {
+  const TakeId take_id = to_take_id(state.take());
+  if (const std::optional<pb::ArchiveQueue> queue = find_archive_queue(state))
+    keys.push_back(make_entry_key(*queue, take_id, get_finish_unix_ms(state)));
+  if (has_unarchived_removal(state))
+    keys.push_back(make_entry_key(pb::ARCHIVE_QUEUE_REMOVED, take_id));
+}
+
+void set_late_chunk_mark(DiskTransaction& transaction, TakeId take_id, bool is_marked) {
+  const std::string key = make_entry_key(pb::ARCHIVE_QUEUE_LATE_CHUNKS, take_id);
+  if (is_marked == transaction.read_record(key).has_value()) return;
+  is_marked ? transaction.write_record(key, "") : transaction.delete_record(key);
+}
+
+std::vector<std::string> list_unarchived_removals(DiskReader& reader,
+                                                  const pb::ListTakesRequest& request) {
+  const std::string prefix{kArchiveQueueTag, static_cast<char>(pb::ARCHIVE_QUEUE_REMOVED)};
+  std::vector<std::string> sort_keys;
+  reader.scan_keys(prefix + request.start_after() + '\0', get_prefix_end(prefix),
+                   [&](std::string_view key, std::string_view) {
+                     sort_keys.emplace_back(key.substr(prefix.size()));
+                     return sort_keys.size() <= request.limit();
+                   });
+  return sort_keys;
+}
+
+int64_t read_expired_unix_ms(DiskReader& reader, RoomId room_id) {
+  return read_state(reader, get_expiry_take_id(room_id)).archive().expired_unix_ms();
+}
+
+bool has_expired_here(DiskReader& reader, const pb::TakeState& state) {
+  return is_expired(reader, state) &&
+         !reader.read_record(make_take_key(TakeIndex::kStates, to_take_id(state.take())));
+}
+
+ArchiveQueueService::ArchiveQueueService(Replica& replica, ChangeFeed& change_feed)
     : replica_(replica), change_feed_(change_feed) {
   replica.add_handler(*this, &ArchiveQueueService::list_queue);
+  expire_states();
+}
+
+Detached ArchiveQueueService::expire_states() {
+  Scheduler& scheduler = replica_.environment.scheduler;
+  while (true) {
+    co_await scheduler.sleep_for(kStateExpiryInterval);
+    const int64_t end_unix_ms = to_unix_ms(scheduler.get_wall_time() - kUploadEnd);
+    const auto held_indexes = to_group_indexes(replica_.get_held_groups());
+    std::vector<uint32_t> due_indexes;
+    const auto find_due_groups = [&](DiskReader& reader) {
+      for (const uint32_t index : held_indexes) {
+        reader.scan_keys(make_queue_key(pb::ARCHIVE_QUEUE_EXPIRING, index, 0),
+                         make_queue_key(pb::ARCHIVE_QUEUE_EXPIRING, index, end_unix_ms),
+                         [&](std::string_view, std::string_view) {
+                           due_indexes.push_back(index);
+                           return false;
+                         });
+      }
+    };
+    Status status = co_await replica_.run_read(find_due_groups);
+    for (size_t index = 0; status && index < due_indexes.size(); ++index)
+      status = co_await expire_group_states(due_indexes[index], end_unix_ms);
+  }
+}
+
+Future<Status> ArchiveQueueService::expire_group_states(uint32_t group_index, int64_t end_unix_ms) {
+  auto expiry =
+      make_take_message<pb::TakeState>(get_expiry_take_id(get_first_room_id(group_index)));
+  expiry.set_is_deleted(true);
+  pb::ArchiveProgress& progress = *expiry.mutable_archive();
+  progress.set_has_tombstone(true);
+  std::string first_key = make_queue_key(pb::ARCHIVE_QUEUE_EXPIRING, group_index, 0);
+  const std::string end_key = make_queue_key(pb::ARCHIVE_QUEUE_EXPIRING, group_index, end_unix_ms);
+  std::vector<std::string> keys;
+  const auto expire_page = [&](DiskTransaction& transaction) {
+    keys.clear();
+    transaction.scan_keys(first_key, end_key, [&](std::string_view key, std::string_view) {
+      keys.emplace_back(key);
+      return keys.size() < kArchiveQueuePageTakes;
+    });
+    for (const std::string& key : keys) {
+      const TakeId take_id = parse_entry_key(key);
+      const pb::TakeState state = read_state(transaction, take_id);
+      if (!is_expired(transaction, state)) {
+        progress.set_expired_unix_ms(get_finish_unix_ms(state));
+      } else if (list_blobs(transaction, take_id).empty()) {
+        remove_take(transaction, take_id);
+      }
+    }
+  };
+  do {
+    const Status status = co_await replica_.run_write(expire_page);
+    if (!status) co_return status;
+    if (!keys.empty()) first_key = keys.back() + '\0';
+  } while (keys.size() == kArchiveQueuePageTakes);
+  if (progress.expired_unix_ms() == 0) co_return Status();
+  co_return co_await change_feed_.publish_state(expiry);
 }
 
 Future<Result<pb::ListArchiveQueueResponse>> ArchiveQueueService::list_queue(
@@ -33,8 +134,7 @@ Future<Result<pb::ListArchiveQueueResponse>> ArchiveQueueService::list_queue(
   pb::ListArchiveQueueResponse response;
   response.set_retention_cutoff_unix_ms(change_feed_.get_retention_cutoff_unix_ms());
   const auto add_take = [&](std::string_view key, std::string_view) {
-    std::string_view suffix = key.substr(key.size() - kEncodedTakeIdBytes);
-    *response.add_takes() = to_take_key(consume_take_id(suffix));
+    *response.add_takes() = to_take_key(parse_entry_key(key));
     if (response.takes_size() == kArchiveQueuePageTakes) response.set_last_key(std::string(key));
     return response.last_key().empty();
   };

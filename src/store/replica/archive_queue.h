@@ -4,19 +4,32 @@
 
 namespace cuckoo::store {
 
-/// Tells the coordinators' archivers which takes wait for them.
+/// Tells the coordinators' archivers which takes wait for them, and removes the states that the
+/// archive has made redundant.
 class ArchiveQueueService {
  public:
-  ArchiveQueueService(Replica& replica, const ChangeFeed& change_feed);
+  ArchiveQueueService(Replica& replica, ChangeFeed& change_feed);
 
  private:
   Future<Result<pb::ListArchiveQueueResponse>> list_queue(pb::ListArchiveQueueRequest request);
+  Detached expire_states();
+  /// Removes the states up to the group's expired_unix_ms, and raises that for the next pass.
+  Future<Status> expire_group_states(uint32_t group_index, int64_t end_unix_ms);
 
   Replica& replica_;
-  const ChangeFeed& change_feed_;
+  ChangeFeed& change_feed_;
 };
 
-/// Returns the key of the queue entry that `state` needs, if any.
-std::optional<std::string> make_archive_queue_key(const pb::TakeState& state);
+// These run in disk jobs.
+
+/// Appends the keys of the queue entries that follow from `state`.
+void add_archive_queue_keys(const pb::TakeState& state, std::vector<std::string>& keys);
+void set_late_chunk_mark(DiskTransaction& transaction, TakeId take_id, bool is_marked);
+/// Like list_sort_keys().
+std::vector<std::string> list_unarchived_removals(DiskReader& reader,
+                                                  const pb::ListTakesRequest& request);
+int64_t read_expired_unix_ms(DiskReader& reader, RoomId room_id);
+/// True if this store lacks the take, and would remove a peer's `state` of it again.
+bool has_expired_here(DiskReader& reader, const pb::TakeState& state);
 
 }  // namespace cuckoo::store

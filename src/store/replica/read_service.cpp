@@ -4,6 +4,7 @@
 
 #include "base/frame.h"
 #include "store/client/store_client.h"
+#include "store/replica/archive_queue.h"
 #include "store/replica/block_reader.h"
 
 namespace cuckoo::store {
@@ -78,6 +79,8 @@ Future<Result<pb::TakeStateResponse>> ReadService::get_take_state(pb::TakeStateR
         reader.read_record(make_take_key(TakeIndex::kOpen, to_take_id(request.take())))
             .has_value());
     *response.mutable_state() = read_state(reader, to_take_id(request.take()));
+    // Read last, so that it covers a state that has expired meanwhile.
+    response.set_expired_unix_ms(read_expired_unix_ms(reader, request.take().room_id()));
   };
   Status status = co_await replica_.run_read(read_record);
   if (status) status = replica_.check_epoch(request.take().room_id(), request.group_epoch());
@@ -98,10 +101,8 @@ Future<Result<pb::ListTakesResponse>> ReadService::list_finished_takes(
   };
   const uint64_t incarnation = replica_.get_incarnation();
   Status status = co_await replica_.run_read(read_keys);
-  if (response.has_moved_takes() && !request.lists_open_takes() && !request.lists_moved_takes()) {
-    co_return Error{ErrorCode::kUnavailable,
-                    "takes have moved to an archive, which this coordinator's settings lack"};
-  }
+  if (response.has_moved_takes() && !request.lists_open_takes() && !request.lists_moved_takes())
+    co_return make_no_archive_error();
   // The listing omits what is removed, and so can a replica that has missed the take's seal.
   GroupSet groups = replica_.get_held_groups();
   if (request.user_hash().empty()) groups &= GroupSet().set(get_group_index(request.room_id()));

@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include "store/replica/archive_queue.h"
 #include "store/replica/range_digests.h"
 
 namespace cuckoo::store {
@@ -190,7 +191,9 @@ Future<Status> merge_state_page(Replica& replica,
                                 const google::protobuf::RepeatedPtrField<pb::TakeState>& states) {
   if (states.empty()) return make_ready_future(Status());
   return replica.run_write([&states](DiskTransaction& transaction) {
-    for (const pb::TakeState& state : states) apply_state(transaction, state);
+    for (const pb::TakeState& state : states) {
+      if (!has_expired_here(transaction, state)) apply_state(transaction, state);
+    }
   });
 }
 

@@ -16,7 +16,7 @@ std::vector<std::string> list_derived_keys(const pb::TakeState& state) {
   std::vector<std::string> keys;
   for (const auto& user : state.users()) keys.push_back(tag + user.user_hash() + sort_key);
   if (is_readable(state)) keys.push_back(tag + kAllUsersHash + sort_key);
-  if (auto key = make_archive_queue_key(state)) keys.push_back(std::move(*key));
+  add_archive_queue_keys(state, keys);
   return keys;
 }
 
@@ -144,6 +144,7 @@ std::vector<pb::TakeState> list_range_states(DiskReader& reader, std::string_vie
 }
 
 std::vector<std::string> list_sort_keys(DiskReader& reader, const pb::ListTakesRequest& request) {
+  if (request.lists_unarchived_removals()) return list_unarchived_removals(reader, request);
   const bool is_by_user = !request.user_hash().empty();
   // A sort key is the part of a disk key after `prefix`.
   const std::string prefix = (is_by_user ? get_user_index_tag(request.lists_open_takes())
@@ -256,7 +257,8 @@ pb::TakeState apply_state(DiskTransaction& transaction, const pb::TakeState& sta
   transaction.write_record(state_key, merged_bytes);
   update_digests(transaction, stored_bytes ? &stored : nullptr, &merged);
   update_derived_keys(transaction, stored, merged);
-  if (is_moved(merged) && !transaction.read_record(kMovedTakesKey))
+  if ((is_moved(merged) || merged.archive().expired_unix_ms() != 0) &&
+      !transaction.read_record(kMovedTakesKey))
     transaction.write_record(kMovedTakesKey, "");
   if (std::ranges::any_of(stored.users(),
                           [&](const auto& user) { return !has_user(merged, user.member_id()); }))
@@ -313,6 +315,7 @@ void remove_take(DiskTransaction& transaction, TakeId take_id) {
   if (is_open(state)) transaction.delete_record(make_take_key(TakeIndex::kOpen, take_id));
   set_incomplete(transaction, take_id, false);
   set_unconfirmed(transaction, take_id, false);
+  set_late_chunk_mark(transaction, take_id, false);
   const std::string state_key = make_take_key(TakeIndex::kStates, take_id);
   if (transaction.read_record(state_key)) update_digests(transaction, &state, nullptr);
   transaction.delete_record(state_key);
@@ -322,7 +325,9 @@ bool reconcile_blobs(DiskTransaction& transaction, const pb::TakeState& state) {
   const TakeId take_id = to_take_id(state.take());
   if (state.is_deleted()) {
     BlobKeys keys = list_blobs(transaction, take_id);
-    std::erase_if(keys, [&](const BlobKey& key) { return may_keep_blob(state, key); });
+    const size_t kept_count =
+        std::erase_if(keys, [&](const BlobKey& key) { return may_keep_blob(state, key); });
+    set_late_chunk_mark(transaction, take_id, kept_count != 0);
     delete_blobs(transaction, take_id, keys);
     return true;
   }
@@ -353,6 +358,7 @@ void write_take_blob(DiskTransaction& transaction, const pb::TakeState& state, B
   const auto rewritten = erase_members(blob, take_id, key, get_erased_members(state));
   transaction.write_blob(make_disk_key(take_id, key), rewritten ? *rewritten : blob);
   if (is_readable(state)) set_mark(transaction, TakeIndex::kUnrevised, take_id, true);
+  if (is_moved(state)) set_late_chunk_mark(transaction, take_id, true);
 }
 
 bool append_chunk(DiskTransaction& transaction, const pb::Chunk& chunk, std::string_view blob) {

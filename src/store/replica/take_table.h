@@ -66,7 +66,7 @@ std::optional<BlobKeys> list_needed_blobs(DiskReader& reader, const pb::TakeStat
 BlobKeys list_unreferenced_blobs(DiskReader& reader, const pb::TakeState& state);
 
 /// False for every blob of a deleted take, and for a moved take's manifests and archived chunks.
-/// A moved take's other chunks are quarantined: no read returns them, and removals apply to them.
+/// A moved take's other chunks wait for an archiver, and removals apply to them.
 bool may_keep_blob(const pb::TakeState& state, BlobKey key);
 
 /// Updates the indexes by user and by time, and the archive's queues.

@@ -1,0 +1,123 @@
+#include <gmock/gmock.h>
+
+#include "archive/layout.h"
+#include "store/client/take_catalog.h"
+#include "tests/archive/archive_cluster.h"
+
+// All three disks of a group return to an earlier state, which the operator accepts.
+
+namespace cuckoo::archive {
+namespace {
+
+Result<pb::Manifest> get_manifest(ArchiveCluster& cluster, TakeId take_id) {
+  return cluster.wait_for(cluster.get_client().get_manifest(take_id));
+}
+
+/// The parameter makes the archive durable, so that the take moves before and after the rollback.
+class ArchiveRollback : public testing::TestWithParam<bool> {
+ protected:
+  void copy_takes() {
+    cluster_.start_coordinators({.is_durable = GetParam(), .keep_duration = 0s});
+    cluster_.run_for(20s);
+    cluster_.stop_coordinators();
+  }
+
+  /// The answers stay the same before and after the archivers have seen the old disks.
+  void expect_same_answers(const ArchiveCluster::DiskImages& images, std::vector<TakeId> take_ids) {
+    const std::string expected = cluster_.describe_answers(take_ids);
+    cluster_.restore_disks(images);
+    EXPECT_EQ(cluster_.describe_answers(take_ids), expected);
+    // The stores seal an open take of a closed room.
+    cluster_.run_for(1min);
+    EXPECT_EQ(cluster_.describe_answers(take_ids), expected);
+    copy_takes();
+    copy_takes();
+    EXPECT_EQ(cluster_.describe_answers(take_ids), expected);
+    EXPECT_EQ(cluster_.count_copies().empty(), GetParam());
+  }
+
+  ArchiveCluster cluster_;
+};
+INSTANTIATE_TEST_SUITE_P(, ArchiveRollback, testing::Bool());
+
+TEST_P(ArchiveRollback, ServesTheNewerRevisionOfTheBucket) {
+  const TakeId take_id = cluster_.record_take();
+  const auto images = cluster_.copy_disks();
+  copy_takes();
+  ASSERT_TRUE(cluster_.upload_range(take_id, 30, 40));
+  copy_takes();
+  ASSERT_EQ(get_manifest(cluster_, take_id)->revision(), 2);
+  expect_same_answers(images, {take_id});
+}
+
+TEST_P(ArchiveRollback, ServesTheBucketsRevisionOfATakeThatIsSealedAgain) {
+  const TakeId take_id = cluster_.draw_take_id();
+  cluster_.append_range(take_id, 0, 10);
+  ASSERT_TRUE(cluster_.wait_until_saved());
+  const auto images = cluster_.copy_disks();
+  cluster_.record_take(20, true, take_id);
+  copy_takes();
+  cluster_.close_room(take_id.room_id);
+  expect_same_answers(images, {take_id});
+}
+
+TEST_P(ArchiveRollback, ListsATakeThatTheDisksLack) {
+  const TakeId first_id = cluster_.record_take();
+  const auto images = cluster_.copy_disks();
+  const TakeId second_id = cluster_.record_take(20, true, {{first_id.room_id, 10}});
+  copy_takes();
+  expect_same_answers(images, {first_id, second_id});
+}
+
+TEST(ArchiveDivergence, KeepsTheFramesOfBothHistories) {
+  ArchiveCluster cluster;
+  const TakeId take_id = cluster.record_take();
+  const auto images = cluster.copy_disks();
+  ASSERT_TRUE(cluster.upload_range(take_id, 30, 40));
+  cluster.start_coordinators({});
+  cluster.run_for(20s);
+  cluster.stop_coordinators();
+  const std::string expected = get_manifest(cluster, take_id)->DebugString();
+  cluster.restore_disks(images);
+  // A mixer's late chunk makes the stores seal another revision 2.
+  cluster.append_range(take_id, 50, 60);
+  cluster.run_for(20s);
+  ASSERT_EQ(cluster.read_state(take_id).revision(), 2);
+  EXPECT_EQ(get_manifest(cluster, take_id)->DebugString(), expected);
+
+  cluster.start_coordinators();
+  cluster.run_for(1min);
+  EXPECT_TRUE(cluster.verify_take(take_id));
+  EXPECT_TRUE(cluster.restore_cluster()->verify_take(take_id));
+  EXPECT_THAT(cluster.count_copies(), testing::IsEmpty());
+}
+
+/// What has happened to the take, which is never copied, before the erasure that succeeds.
+enum class EarlierRemoval { kNone, kFailedErasure, kFailedDeletion };
+class ArchiveErasureRollback : public testing::TestWithParam<EarlierRemoval> {};
+INSTANTIATE_TEST_SUITE_P(, ArchiveErasureRollback,
+                         testing::Values(EarlierRemoval::kNone, EarlierRemoval::kFailedErasure,
+                                         EarlierRemoval::kFailedDeletion));
+
+TEST_P(ArchiveErasureRollback, DoesNotBringBackTheUserOfATakeThatWasNotCopied) {
+  ArchiveCluster cluster;
+  store::StoreClient& client = cluster.get_client();
+  const TakeId take_id = cluster.record_take();
+  const auto images = cluster.copy_disks();
+  cluster.bucket.faults.is_down = true;
+  if (GetParam() == EarlierRemoval::kFailedErasure) {
+    ASSERT_FALSE(cluster.wait_for(client.erase_user("user-2")));
+  } else if (GetParam() == EarlierRemoval::kFailedDeletion) {
+    ASSERT_FALSE(cluster.wait_for(client.delete_take(take_id)));
+  }
+  cluster.bucket.faults.is_down = false;
+  ASSERT_TRUE(cluster.wait_for(client.erase_user("user-2")));
+  cluster.restore_disks(images);
+  EXPECT_TRUE(cluster.wait_for(client.read_stem(take_id, 2, {})).has_error(ErrorCode::kNotFound));
+  cluster.start_coordinators();
+  ASSERT_TRUE(cluster.wait_until_moved({take_id}));
+  EXPECT_THAT(cluster.find_objects("user-2"), testing::IsEmpty());
+}
+
+}  // namespace
+}  // namespace cuckoo::archive
