@@ -1,3 +1,3 @@
-cuckoo_add_module(mixer DIRECTORIES admission commands failover
+cuckoo_add_module(mixer DIRECTORIES admission commands failover room
   DEPENDS cuckoo_mixer_realtime cuckoo_cluster cuckoo_store_client
   TEST_DEPENDS cuckoo_platform_server cuckoo_simulator)

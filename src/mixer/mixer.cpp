@@ -108,11 +108,12 @@ class MixerNode final : public Mixer {
 
   WriterThread* find_writer(RoomId room_id) {
     const RoomController* room = rooms_.find_room(room_id);
-    return room != nullptr ? &room->get_writer() : nullptr;
+    return room != nullptr ? &room->get_thread().get_writer() : nullptr;
   }
 
   void report_dropped_frames(RoomId room_id) {
-    if (RoomController* room = rooms_.find_room(room_id)) room->discard_unsaved_frames();
+    if (RoomController* room = rooms_.find_room(room_id))
+      room->get_handle().discard_unsaved_frames();
   }
 
   /// Coordinators find a room's primary by its node id, which then leads to the other process.
@@ -149,7 +150,7 @@ class MixerNode final : public Mixer {
       const uint64_t count = context_.directory.get_etcd_replacement_count();
       if (std::exchange(known_count, count) == count) continue;
       for (const auto& [room_id, room] : RoomTable::RoomMap(rooms_.get_rooms()))
-        room->reload_record();
+        room->get_log().reclaim_record();
     }
   }
 
@@ -165,7 +166,7 @@ class MixerNode final : public Mixer {
       const RoomTable::RoomMap rooms = rooms_.get_rooms();
       is_due = false;
       for (auto room = rooms.begin(); room != rooms.end() && !is_due; ++room) {
-        const Status status = co_await room->second->check_replacement();
+        const Status status = co_await room->second->get_isolation_fence().check_replacement();
         is_due = !status;
       }
     }
@@ -192,29 +193,32 @@ class MixerNode final : public Mixer {
         [this](const pb::RoomCommandRequest& request) { return apply_command(request); });
     transport.set_handler<pb::RoomJoinRequest>([this](const pb::RoomJoinRequest& request) {
       return call_room<pb::JoinGrant>(request.claims().room_id(), [&](RoomController& room) {
-        return room.join_member(request);
+        return room.get_command_handler().join_member(request);
       });
     });
     transport.set_handler<pb::ConsentRequest>([this](const pb::ConsentRequest& request) {
       return call_room<pb::Empty>(request.room_id(), [&](RoomController& room) {
-        return make_ready_future(room.handle_consent_request(request));
+        return make_ready_future(room.get_log().get_ledger().handle_consent_request(
+            request, room.get_epoch(), room.get_state().sequence()));
       });
     });
     transport.set_handler<pb::ResignationRequest>([this](const pb::ResignationRequest& request) {
       if (RoomController* room = rooms_.find_room(request.room_id()))
-        room->receive_resignation(request);
+        room->get_log().get_ledger().record_resignation(
+            {request.epoch(), request.sequence(), UINT32_MAX});
       return make_ready_future(Result(pb::Empty()));
     });
     transport.set_handler<pb::PositionExpiryRequest>(
         [this](const pb::PositionExpiryRequest& request) {
           if (RoomController* room = rooms_.find_room(request.room_id()))
-            room->receive_position_expiry(request);
+            room->get_log().get_ledger().record_resignation(
+                {request.epoch(), request.sequence(), request.tick()});
           return make_ready_future(Result(pb::Empty()));
         });
     transport.set_handler<pb::AwaitTakeoverRequest>(
         [this](const pb::AwaitTakeoverRequest& request) {
           return call_room<pb::Empty>(request.room_id(), [&](RoomController& room) {
-            return room.await_takeover(request.timeout_ms() * 1ms);
+            return room.get_primary_monitor().await_takeover(request.timeout_ms() * 1ms);
           });
         });
     transport.set_handler<pb::ConnectedMembersRequest>(
@@ -248,7 +252,8 @@ class MixerNode final : public Mixer {
   Future<Result<pb::RoomEvent>> apply_command(pb::RoomCommandRequest request) {
     const Time start = environment_.scheduler.now();
     auto reply = context_.seal_queue.track_command(call_room<pb::RoomEvent>(
-        request.room_id(), [&](RoomController& room) { return room.apply_command(request); }));
+        request.room_id(),
+        [&](RoomController& room) { return room.get_command_handler().apply_command(request); }));
     Result<pb::RoomEvent> outcome = co_await reply;
     statistics_.count_command(outcome, environment_.scheduler.now() - start);
     co_return outcome;

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "mixer/room_controller.h"
+#include "mixer/room/room_controller.h"
 
 namespace cuckoo::mixer {
 

@@ -1,13 +1,11 @@
 #pragma once
 
-#include <deque>
-
-#include "cluster/feed_events.h"
 #include "cluster/shared_lease.h"
-#include "mixer/commands/arena_record.h"
-#include "mixer/commands/record_commit.h"
+#include "mixer/commands/event_scheduler.h"
+#include "mixer/commands/position_ledger.h"
+#include "mixer/commands/proposal_queue.h"
 #include "mixer/commands/room_record.h"
-#include "protocol/packet_type.h"
+#include "mixer/commands/stored_record.h"
 
 namespace cuckoo::mixer {
 
@@ -24,19 +22,10 @@ inline Error make_not_primary_error() {
 /// successor to which the writer has resigned, or has reported that those positions have expired.
 class RoomLog : public std::enable_shared_from_this<RoomLog> {
  public:
-  /// Not called after close().
-  class Owner {
+  /// The room's other mixers.
+  class Standbys {
    public:
-    virtual ~Owner() = default;
-    /// The media epoch, if this mixer is the primary.
-    [[nodiscard]] virtual std::optional<protocol::Epoch> get_primary_epoch() const = 0;
-    [[nodiscard]] virtual RoomTime get_room_time() const = 0;
-    /// True if a member has sent a packet within the last few ticks.
-    [[nodiscard]] virtual bool has_recent_member_packet() const = 0;
-    /// True if, since this mixer took over, members have had time to hear of any other placement.
-    [[nodiscard]] virtual bool is_settled() const = 0;
-    /// Returns the placement with which this mixer claims a record in `state`.
-    virtual pb::Placement plan_claim(const pb::RoomState& state) = 0;
+    virtual ~Standbys() = default;
     /// Resolves quickly, once is_unreachable() is up to date for the standbys of `state`.
     virtual Future<> probe_standbys(const pb::RoomState& state) = 0;
     [[nodiscard]] virtual bool is_unreachable(const pb::MixerEndpoint& endpoint) const = 0;
@@ -53,6 +42,22 @@ class RoomLog : public std::enable_shared_from_this<RoomLog> {
     virtual void send_resignation(protocol::Epoch epoch) = 0;
     /// As StandbySync::send_position_expiry().
     virtual void send_position_expiry(protocol::Epoch epoch, Tick tick) = 0;
+  };
+
+  /// Not called after close().
+  class Owner {
+   public:
+    virtual ~Owner() = default;
+    virtual Standbys& get_standbys() = 0;
+    /// The media epoch, if this mixer is the primary.
+    [[nodiscard]] virtual std::optional<protocol::Epoch> get_primary_epoch() const = 0;
+    [[nodiscard]] virtual RoomTime get_room_time() const = 0;
+    /// True if a member has sent a packet within the last few ticks.
+    [[nodiscard]] virtual bool has_recent_member_packet() const = 0;
+    /// True if, since this mixer took over, members have had time to hear of any other placement.
+    [[nodiscard]] virtual bool is_settled() const = 0;
+    /// Returns the placement with which this mixer claims a record in `state`.
+    virtual pb::Placement plan_claim(const pb::RoomState& state) = 0;
     [[nodiscard]] virtual bool is_listed(const pb::Placement& placement) const = 0;
     /// True if another mixer has taken over, and `placement` leaves it out.
     [[nodiscard]] virtual bool drops_successor(const pb::Placement& placement) const = 0;
@@ -64,10 +69,6 @@ class RoomLog : public std::enable_shared_from_this<RoomLog> {
     /// The record existed and is gone: the room has closed, or etcd has lost its data.
     virtual void on_record_deleted() = 0;
   };
-
-  /// Decides on an event, given the record that it would follow. May be called more than once. An
-  /// event that already has a sequence number is returned to the proposer and not appended.
-  using Proposal = std::function<Result<pb::RoomEvent>(const pb::RoomRecord&)>;
 
   RoomLog(Environment environment, Owner& owner, ArenaRecord record,
           CommitEstimate& commit_estimate);
@@ -86,23 +87,8 @@ class RoomLog : public std::enable_shared_from_this<RoomLog> {
   Future<Status> delete_record(cluster::SharedLease& shared_lease);
   /// Takes over a record that has been announced elsewhere, if it is newer.
   void adopt_record(ArenaRecord record);
-  /// This mixer will not move the positions in `revision` of the record.
-  void record_consent(cluster::Revision revision) {
-    consented_revision_ = std::max(consented_revision_, revision);
-  }
-  [[nodiscard]] bool has_consented(cluster::Revision revision) const {
-    return revision <= consented_revision_;
-  }
-  void withdraw_consent(cluster::Revision revision) {
-    if (consented_revision_ == revision) --consented_revision_;
-  }
-  /// The primary of `epoch` announces no write of events after `sequence` whose first position is
-  /// at most `tick`.
-  void record_resignation(protocol::Epoch epoch, uint32_t sequence, Tick tick = UINT32_MAX) {
-    if (std::tie(epoch, tick) >= std::tie(resignation_.epoch, resignation_.tick))
-      resignation_ = {epoch, sequence, tick};
-  }
   void close();
+  PositionLedger& get_ledger() { return ledger_; }
 
   /// The reference is valid until the record changes.
   [[nodiscard]] const pb::RoomRecord& get_record() const { return *record_; }
@@ -113,51 +99,11 @@ class RoomLog : public std::enable_shared_from_this<RoomLog> {
   [[nodiscard]] bool is_idle() const { return !is_writing_; }
 
  private:
-  struct Request {
-    void fail_with(Error error) const;
-
-    Proposal proposal;
-    uint64_t command_id = 0;
-    bool is_from_member = false;
-    bool cancels_join = false;
-    Promise<Result<pb::RoomEvent>> promise;
-    Result<pb::RoomEvent> decision;
-    /// It was part of a claim that may have committed just before another mixer's write.
-    bool may_have_committed = false;
-  };
-
-  /// The events after `sequence` that the primary of `epoch` wrote.
-  struct WrittenEvents {
-    protocol::Epoch epoch = 0;
-    uint32_t sequence = 0;
-    /// Of their first position, or UINT32_MAX.
-    Tick tick = 0;
-  };
-
-  [[nodiscard]] bool has_writer_resigned(WrittenEvents events) const {
-    return resignation_.epoch == events.epoch && resignation_.sequence <= events.sequence &&
-           resignation_.tick >= events.tick;
-  }
   [[nodiscard]] bool is_claimed() const {
     return record_->state().placement().epoch() == owner_->get_primary_epoch();
   }
-  [[nodiscard]] Tick get_earliest_tick() const;
-  /// When a write that starts now is expected to be announced.
-  [[nodiscard]] Tick get_announcement_tick() const;
-  /// Returns the time until the tick of the first unannounced event that interrupts a capture.
-  [[nodiscard]] std::optional<Duration> get_time_to_interruption(const pb::RoomRecord& draft) const;
-  [[nodiscard]] std::optional<Duration> get_notice_period(const pb::RoomRecord& draft) const;
-  [[nodiscard]] std::optional<Duration> get_notice_period_after(const pb::RoomRecord& draft,
-                                                                uint32_t sequence) const;
-  [[nodiscard]] bool has_movable_event(const pb::RoomRecord& draft) const {
-    return get_notice_period(draft) || get_time_to_interruption(draft);
-  }
-  void reschedule_events(ArenaRecord& draft) const;
-  void append_to_draft(pb::RoomRecord& draft, pb::RoomEvent& event) const;
   /// Resolves with true if nobody can have heard of the events that the write of `stored` added.
   Future<bool> check_unannounced(const pb::RoomRecord& stored, cluster::Revision revision);
-  [[nodiscard]] bool is_estimate_recent() const;
-  void inherit_commit_latency(const pb::RoomRecord& stored);
   void append_claim(pb::RoomRecord& draft);
   Detached run_writer();
   Future<Result<ArenaRecord>> load_draft();
@@ -172,35 +118,24 @@ class RoomLog : public std::enable_shared_from_this<RoomLog> {
   /// Returns true if that has freed positions of `draft` to move.
   bool apply_late_resignation(pb::RoomRecord& draft);
   Future<Status> commit_and_announce(ArenaRecord draft);
-  /// Frees an entry of the queue, if it has an attempt that a later one repeats.
-  void drop_retried_request(uint64_t new_command_id);
-  void fail_requests(const Error& error);
 
   Environment environment_;
   Owner* owner_;
-  const std::string key_;
   /// Holds only announced events.
   ArenaRecord record_;
-  /// Absent if etcd may hold something other than `record_`.
-  std::optional<cluster::Revision> revision_;
-  /// Of the record in `revision_`, whose events the feed has, announced or not.
-  cluster::FeedPosition stored_position_;
-  /// Joins the next commit.
-  cluster::Transaction attachment_;
+  /// Has no revision if etcd may hold something other than `record_`.
+  StoredRecord stored_record_;
+  EventScheduler event_scheduler_;
+  ProposalQueue queue_;
+  PositionLedger ledger_;
   /// False from establish_record() until a write is known to have committed.
   bool is_established_ = true;
   bool is_writing_ = false;
   bool is_deleting_ = false;
-  cluster::Revision consented_revision_ = 0;
-  WrittenEvents resignation_;
   /// What the current claim has fixed because its writer may have announced it.
   std::optional<WrittenEvents> inherited_events_;
   /// The epoch of this mixer's last write, until that is announced.
   std::optional<protocol::Epoch> unannounced_epoch_;
-  CommitEstimate& commit_estimate_;
-  std::deque<Request> requests_;
-  /// The requests that the write in progress decides.
-  std::vector<Request> batch_;
 };
 
 }  // namespace cuckoo::mixer

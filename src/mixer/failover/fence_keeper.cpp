@@ -30,7 +30,7 @@ Future<Result<pb::RoomEvent>> FenceKeeper::propose_event(Request request) {
   const std::weak_ptr<FenceKeeper> keeper = weak_from_this();
   const auto attempt = std::make_shared<Attempt>();
   attempt->request = std::move(request);
-  const RoomLog::Proposal proposal = [attempt](const pb::RoomRecord& record) {
+  const Proposal proposal = [attempt](const pb::RoomRecord& record) {
     return decide_event(*attempt, record);
   };
   for (int attempt_count = 1;; ++attempt_count) {
@@ -126,8 +126,7 @@ Detached FenceKeeper::lift_fence(TakeFence fence) {
     co_return;
   }
   // A mixer that has been replaced learns of that from this write.
-  const RoomLog::Proposal proposal =
-      [fence](const pb::RoomRecord& record) -> Result<pb::RoomEvent> {
+  const Proposal proposal = [fence](const pb::RoomRecord& record) -> Result<pb::RoomEvent> {
     const pb::Participant* participant =
         find_admitted_participant(record, fence.take_number, fence.member_id);
     if (participant == nullptr || participant->fence_number() >= fence.number)

@@ -14,7 +14,7 @@ class FenceKeeper : public std::enable_shared_from_this<FenceKeeper> {
  public:
   struct Request {
     /// Has no side effect.
-    RoomLog::Proposal decide;
+    Proposal decide;
     /// Charges a decision to the room's rate limits, and may replace it with an error.
     std::function<Result<pb::RoomEvent>(Result<pb::RoomEvent>)> limit;
     /// As for RoomLog::propose_event().
