@@ -62,6 +62,20 @@ Status mark_draining(pb::PlacementMap& map, const std::string& node_id, bool is_
                            remaining_count, kReplicaCount)};
 }
 
+/// Returns a replica whose rack has another. Earlier replica sets count, because a quorum needs
+/// them.
+std::optional<StoreIndex> find_shared_rack(const pb::PlacementMap& map,
+                                           const pb::PlacementGroup& group) {
+  const auto& indexes = group.store_indexes();
+  for (int first = 0; first < indexes.size(); ++first) {
+    const std::string& rack = map.stores(indexes[first]).rack();
+    for (int second = first + 1; second % kReplicaCount != 0; ++second) {
+      if (!rack.empty() && map.stores(indexes[second]).rack() == rack) return indexes[first];
+    }
+  }
+  return std::nullopt;
+}
+
 }  // namespace
 
 Future<Status> drain_store(Environment environment, std::string node_id, bool is_down) {
@@ -88,7 +102,9 @@ Future<Result<std::vector<pb::StoreStatus>>> get_store_statuses(Environment envi
   if (!snapshot->map) co_return statuses;
   const std::vector<uint32_t> group_counts = count_groups_per_store(*snapshot->map);
   std::set<StoreIndex> changing_stores;
+  std::map<StoreIndex, uint32_t> shared_rack_counts;
   for (const pb::PlacementGroup& group : snapshot->map->groups()) {
+    if (const auto index = find_shared_rack(*snapshot->map, group)) ++shared_rack_counts[*index];
     if (!has_earlier_replicas(group)) continue;
     changing_stores.insert(group.store_indexes().begin(), group.store_indexes().end());
   }
@@ -102,6 +118,7 @@ Future<Result<std::vector<pb::StoreStatus>>> get_store_statuses(Environment envi
         get_store_state(store, report, group_counts[index], changing_stores.contains(index)));
     status.set_node_incarnation(report.node_incarnation());
     status.set_group_count(group_counts[index]);
+    status.set_shared_rack_group_count(shared_rack_counts[index]);
     status.set_free_bytes(report.free_bytes());
     status.set_capacity_bytes(report.capacity_bytes());
     status.set_incomplete_take_count(report.incomplete_take_count());

@@ -58,6 +58,7 @@ GroupSet finish_moves(pb::PlacementMap& map, const PlacementSnapshot& snapshot,
                                     (condition.is_full && is_in_all_sets));
       is_moved &= is_synchronized;
       if (is_synchronized && !progress[index].incomplete_groups[group_index]) continue;
+      condition.incomplete_groups.set(group_index);
       const bool is_stalled = condition.is_full || map.stores(index).is_draining();
       (is_stalled ? condition.stalled_groups : busy_groups).set(group_index);
     }

@@ -42,22 +42,69 @@ class Planner {
       // A complete replica stays until the stalled ones are replaced.
       if (!is_urgent_only && !is_stalled(source) && std::ranges::any_of(replicas, is_stalled))
         continue;
-      ReplicaSet others = replicas;
-      std::erase(others, source);
+      const ReplicaSet others = list_others(replicas, source);
       const bool is_required = is_stalled(source) || blocks_saving(source, others) ||
                                !accepts_groups(map_.stores(source));
       const std::optional<StoreIndex> target = choose_store(group_index, others, is_required);
       if (!target || !(is_required || is_improvement(source, *target, others))) continue;
-      --group_counts_[source];
-      ++group_counts_[*target];
-      others.push_back(*target);
-      set_replicas(group, others);
+      if (is_urgent_only && count_same_rack(*target, others) > count_same_rack(source, others))
+        group.set_displaced_node_id(map_.stores(source).node_id());
+      replace_replica(group, source, *target, others);
       return true;
     }
     return false;
   }
 
+  /// Undoes a move that put two replicas into one rack, whose loss would stop the group. The store
+  /// that it displaced still has most of the data. Returns true if a replica was moved.
+  bool restore_replica(uint32_t group_index) {
+    pb::PlacementGroup& group = *map_.mutable_groups(group_index);
+    if (group.displaced_node_id().empty()) return false;
+    const ReplicaSet replicas(get_replicas(group).begin(), get_replicas(group).end());
+    const std::optional<StoreIndex> target = find_store(map_, group.displaced_node_id());
+    if (!target || count_same_rack(*target, replicas) > 0) {
+      group.clear_displaced_node_id();
+      return false;
+    }
+    if (!is_eligible(*target, false)) return false;
+    const auto is_complete = [&](StoreIndex index) {
+      return is_present(map_.stores(index)) && !conditions_[index].incomplete_groups[group_index];
+    };
+    std::optional<StoreIndex> source;
+    for (const StoreIndex index : replicas) {
+      const ReplicaSet others = list_others(replicas, index);
+      if (count_same_rack(index, others) > 0 && std::ranges::all_of(others, is_complete) &&
+          (!source || get_load(index, 0) > get_load(*source, 0)))
+        source = index;
+    }
+    if (!source) return false;
+    group.clear_displaced_node_id();
+    replace_replica(group, *source, *target, list_others(replicas, *source));
+    return true;
+  }
+
  private:
+  static ReplicaSet list_others(ReplicaSet replicas, StoreIndex index) {
+    std::erase(replicas, index);
+    return replicas;
+  }
+
+  void replace_replica(pb::PlacementGroup& group, StoreIndex source, StoreIndex target,
+                       ReplicaSet others) {
+    --group_counts_[source];
+    ++group_counts_[target];
+    others.push_back(target);
+    set_replicas(group, std::move(others));
+  }
+
+  /// A store that is low on space gets only moves that are required, or groups would return as soon
+  /// as leaving it freed space.
+  [[nodiscard]] bool is_eligible(StoreIndex index, bool is_required) const {
+    const StoreCondition& condition = conditions_[index];
+    return accepts_groups(map_.stores(index)) && map_.stores(index).joining_version() == 0 &&
+           !(is_required ? condition.is_full : condition.is_low_on_space);
+  }
+
   [[nodiscard]] double get_load(StoreIndex index, uint32_t added_group_count) const {
     return static_cast<double>(group_counts_[index] + added_group_count) /
            map_.stores(index).weight();
@@ -71,19 +118,14 @@ class Planner {
   }
 
   /// Returns the best store to join `others`. Ties are broken pseudo-randomly, so that a store
-  /// shares its groups with many peers and is rebuilt from all of them. A store that is low on
-  /// space gets only moves that are required, or groups would return as soon as leaving it freed
-  /// space.
+  /// shares its groups with many peers and is rebuilt from all of them.
   [[nodiscard]] std::optional<StoreIndex> choose_store(uint32_t group_index,
                                                        const ReplicaSet& others,
                                                        bool is_required) const {
     SeededRandom random(group_index);
     std::vector<std::tuple<size_t, double, uint64_t, StoreIndex>> ranks;
     for (StoreIndex index = 0; index < group_counts_.size(); ++index) {
-      if (!accepts_groups(map_.stores(index)) || std::ranges::count(others, index) != 0) continue;
-      const StoreCondition& condition = conditions_[index];
-      if (is_required ? condition.is_full : condition.is_low_on_space) continue;
-      if (map_.stores(index).joining_version() != 0) continue;
+      if (!is_eligible(index, is_required) || std::ranges::count(others, index) != 0) continue;
       ranks.emplace_back(count_same_rack(index, others), get_load(index, 1), random(), index);
     }
     if (ranks.empty()) return std::nullopt;
@@ -151,6 +193,7 @@ void move_replicas(pb::PlacementMap& map, const GroupSet& busy_groups,
   GroupSet moving_groups = busy_groups;
   for (uint32_t group_index = 0; group_index < kGroupCount; ++group_index) {
     while (planner.move_replica(group_index, true)) moving_groups.set(group_index);
+    if (planner.restore_replica(group_index)) moving_groups.set(group_index);
   }
   for (uint32_t group_index = 0; group_index < kGroupCount; ++group_index) {
     if (moving_groups[group_index] || moving_groups.count() >= kMaxBusyGroups) continue;

@@ -10,6 +10,8 @@ struct StoreCondition {
   bool is_low_on_space = false;
   /// Groups in which the store lacks data and, being full or draining, is not waited for.
   GroupSet stalled_groups;
+  /// Groups in which the store lacks data, stalled or not.
+  GroupSet incomplete_groups;
 };
 
 /// Gives each group of a map without groups three of its stores, of which it needs at least three.
@@ -18,10 +20,11 @@ void assign_groups(pb::PlacementMap& map);
 
 /// Moves replicas, and gives the moved groups the map's version as their epoch.
 ///
-/// Replicas on absent and lost stores move at once. Moves that drain a store, replace a stalled
-/// replica or one of two full ones, separate racks or even out the load change one replica of a
-/// group, and only of groups not in `busy_groups`. `conditions` is by store index, and stores past
-/// its end are healthy.
+/// Replicas on absent and lost stores move at once. If that puts two into one rack, one moves back
+/// as soon as the store returns and the group's other two are complete. Moves that drain a store,
+/// replace a stalled replica or one of two full ones, separate racks or even out the load change
+/// one replica of a group, and only of groups not in `busy_groups`. `conditions` is by store index,
+/// and stores past its end are healthy.
 void move_replicas(pb::PlacementMap& map, const GroupSet& busy_groups,
                    std::vector<StoreCondition> conditions = {});
 

@@ -9,6 +9,7 @@ namespace {
 
 void add_placed_store(pb::PlacementMap& map, int rack_index, uint32_t weight = 1) {
   pb::PlacedStore& store = *map.add_stores();
+  store.set_node_id("store-" + std::to_string(map.stores_size()));
   store.set_rack(std::to_string(rack_index));
   store.set_weight(weight);
 }
@@ -62,6 +63,43 @@ TEST(PlacementPlanner, BusyGroupsMoveOnlyOffAbsentStores) {
   expect_separate_racks(map);
   EXPECT_EQ(count_groups_per_store(map)[0], 0);
   EXPECT_EQ(count_groups_per_store(map)[1], initial_count);
+}
+
+TEST(PlacementPlanner, ReturningRackRegainsItsOwnGroupsAtOnce) {
+  pb::PlacementMap map;
+  for (int index = 0; index < 12; ++index) add_placed_store(map, index / 4);
+  assign_groups(map);
+  const pb::PlacementMap initial_map = map;
+  const auto set_rack_presence = [&](pb::Presence presence) {
+    for (int index = 0; index < 4; ++index) map.mutable_stores(index)->set_presence(presence);
+  };
+  set_rack_presence(pb::PRESENCE_ABSENT);
+  move_replicas(map, {});
+  EXPECT_EQ(count_groups_per_store(map)[0], 0);
+
+  // The new replicas are still copying, and so is one original replica of group 0.
+  std::vector<StoreCondition> conditions(map.stores_size());
+  for (uint32_t group_index = 0; group_index < kGroupCount; ++group_index) {
+    for (const StoreIndex index : get_replicas(map.groups(group_index))) {
+      conditions[index].incomplete_groups[group_index] =
+          std::ranges::count(initial_map.groups(group_index).store_indexes(), index) == 0;
+    }
+  }
+  GroupSet& lagging_groups = conditions[get_replicas(initial_map.groups(0))[2]].incomplete_groups;
+  lagging_groups.set(0);
+  set_rack_presence(pb::PRESENCE_PRESENT);
+  const auto count_restored_groups = [&] {
+    move_replicas(map, GroupSet().set(), conditions);
+    size_t count = 0;
+    for (uint32_t index = 0; index < kGroupCount; ++index) {
+      count += std::ranges::equal(get_replicas(map.groups(index)),
+                                  get_replicas(initial_map.groups(index)));
+    }
+    return count;
+  };
+  EXPECT_EQ(count_restored_groups(), kGroupCount - 1);
+  lagging_groups.reset(0);
+  EXPECT_EQ(count_restored_groups(), kGroupCount);
 }
 
 }  // namespace
