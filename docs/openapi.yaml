@@ -522,6 +522,50 @@ paths:
           description: OK
           content: {application/json: {schema: {$ref: "#/components/schemas/SavedMix"}}}
         default: {$ref: "#/components/responses/Error"}
+  /v1/takes/{take_id}/rendition:
+    get:
+      operationId: get_rendition
+      summary: Download the finished performance, in stereo
+      security: [ApiKey: [], LinkToken: []]
+      parameters:
+        - $ref: "#/components/parameters/TakeId"
+        - $ref: "#/components/parameters/Revision"
+        - $ref: "#/components/parameters/Version"
+        - $ref: "#/components/parameters/RenditionFormat"
+        - $ref: "#/components/parameters/Range"
+      responses:
+        "200": {$ref: "#/components/responses/Audio"}
+        "206": {$ref: "#/components/responses/Audio"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/takes/{take_id}/rendition/description:
+    get:
+      operationId: get_rendition_description
+      summary: Get the rendition's effective mix, duration and version
+      security: [ApiKey: [], LinkToken: []]
+      parameters:
+        - $ref: "#/components/parameters/TakeId"
+        - $ref: "#/components/parameters/Revision"
+        - $ref: "#/components/parameters/Version"
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {$ref: "#/components/schemas/RenditionDescription"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/takes/{take_id}/rendition/peaks:
+    get:
+      operationId: get_rendition_peaks
+      summary: Get the rendition's waveform
+      security: [ApiKey: [], LinkToken: []]
+      parameters:
+        - $ref: "#/components/parameters/TakeId"
+        - $ref: "#/components/parameters/Revision"
+        - $ref: "#/components/parameters/Version"
+        - $ref: "#/components/parameters/BucketCount"
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {$ref: "#/components/schemas/RenditionPeaks"}}}
+        default: {$ref: "#/components/responses/Error"}
   /v1/takes/{take_id}/mix:
     get:
       operationId: get_mix
@@ -769,6 +813,15 @@ components:
         Passes to render in place of the last one that was sung, each
         MEMBER_ID:SEGMENT or MEMBER_ID:SEGMENT:START_S-END_S. A stem's `ranges` name its segments.
       schema: {type: string, examples: ["1:3,2:3:60-92.5"]}
+    RenditionFormat:
+      name: format
+      in: query
+      schema: {type: string, enum: [m4a, mp3, opus, flac, wav], default: m4a}
+    Version:
+      name: version
+      in: query
+      description: From the rendition's description. Any other value gets 409.
+      schema: {type: string}
     BucketCount:
       name: bucket_count
       in: query
@@ -796,8 +849,8 @@ components:
         Retry-After: {description: "Seconds; with 429, 503 and 504.", schema: {type: integer}}
       content: {application/json: {schema: {$ref: "#/components/schemas/ErrorResponse"}}}
     Audio:
-      description: 48 kHz mono, in which time 0 is song position 0.
-      content: {audio/wav: {}, audio/flac: {}, audio/ogg: {}}
+      description: 48 kHz. A stem or mix is mono from song position 0; a rendition is stereo from its trim.
+      content: {audio/wav: {}, audio/flac: {}, audio/ogg: {}, audio/mp4: {}, audio/mpeg: {}}
     Frames:
       description: JSON, or with the Accept header application/x-protobuf a cuckoo.api.FramePage.
       content:
@@ -1242,6 +1295,7 @@ components:
         link: {$ref: "#/components/schemas/LinkReport"}
         declarations: {type: array, items: {$ref: "#/components/schemas/CaptureDeclaration"}}
         windows: {type: array, items: {$ref: "#/components/schemas/CaptureWindow"}}
+        gain_db: {type: number, description: "The last live gain before the stop, unless that is 0."}
         fence_number: {type: integer, description: Of the last capture fence that an event has used or lifted.}
         settled_tick: {type: integer, description: Only while the take is being sealed. The seal ends the last window by this tick.}
     CaptureDeclaration:
@@ -1461,6 +1515,20 @@ components:
         title: {type: string}
         track_bytes: {type: integer}
         lyrics: {$ref: "#/components/schemas/StoredSong/properties/lyrics"}
+    RenditionDescription:
+      type: object
+      required: [mix, automatic_mix, duration_ms, has_backing, version]
+      properties:
+        mix: {$ref: "#/components/schemas/Mix"}
+        automatic_mix: {$ref: "#/components/schemas/Mix"}
+        duration_ms: {type: integer}
+        has_backing: {type: boolean, description: The take's song is stored.}
+        version: {type: string, description: "Changes with the take, its saved mix and its stored song."}
+    RenditionPeaks:
+      type: object
+      required: [peaks]
+      properties:
+        peaks: {type: array, items: {type: number}}
     TakePeaks:
       type: object
       required: [stems]

@@ -10,3 +10,5 @@ target_link_libraries(api_benchmark PRIVATE cuckoo_audio cuckoo_benchmark_cluste
 target_compile_definitions(
   api_benchmark PRIVATE CONSOLE_BENCHMARK="${CMAKE_CURRENT_SOURCE_DIR}/console_benchmark.js")
 add_dependencies(control_plane_benchmark cuckoo)
+add_executable(recording_cluster recording_cluster.cpp)
+target_link_libraries(recording_cluster PRIVATE cuckoo_audio cuckoo_audio_file cuckoo_benchmark_cluster cuckoo_store_client)

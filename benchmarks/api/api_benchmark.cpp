@@ -5,15 +5,13 @@
 
 #include <future>
 
-#include "app/config/secret_file.h"
-#include "audio/opus_codec.h"
 #include "audio/synthetic_voice.h"
 #include "benchmarks/api/benchmark_cluster.h"
 #include "benchmarks/api/stub_mixers.h"
+#include "benchmarks/api/take_recorder.h"
 #include "platform/etcd/etcd_store.h"
 #include "platform/http_client.h"
 #include "platform/server/tls_transport.h"
-#include "store/client/take_writer.h"
 
 namespace cuckoo::benchmarks {
 namespace {
@@ -22,12 +20,6 @@ constexpr uint32_t kSingerCount = 4;
 constexpr uint32_t kVoiceFrameCount = 500;
 constexpr uint32_t kUsualFrameCount = 4min / kFrameDuration;
 constexpr int kRepeatCount = 3;
-
-std::vector<protocol::Key> load_cluster_secret(BenchmarkCluster& cluster) {
-  const auto lines = get_or_throw(config::load_secrets(
-      "cluster_secret_file", cluster.processes.get_etcd().get_credentials().cluster_secret));
-  return {protocol::compute_sha256(as_byte_span(lines.front()))};
-}
 
 /// Sends `request` with the API key, unless it has a credential. Discards an audio response.
 Future<Result<std::string>> fetch_response(const BenchmarkCluster& cluster, http::Client& client,
@@ -48,65 +40,12 @@ Future<Result<std::string>> fetch_response(const BenchmarkCluster& cluster, http
   }
 }
 
-/// Writes takes to the stores as a mixer does, but faster than they can be sung.
-class TakeRecorder {
- public:
-  explicit TakeRecorder(Environment environment)
-      : environment_(environment),
-        writer_(store::create_take_writer(environment_, [this](auto receipts) {
-          for (const ReceiptRange& range : receipts) unsaved_count_ -= range.count;
-          if (unsaved_count_ != 0) return;
-          environment_.scheduler.schedule_after(0s, [saved = all_saved_] { saved.resolve({}); });
-        })) {
-    for (uint32_t index = 0; index < kSingerCount; ++index) {
-      voices_.push_back(audio::encode_stream(audio::synthesize_voice(index, kVoiceFrameCount, 0.3F),
-                                             audio::kUplinkEncoderSettings));
-    }
-  }
-
-  /// Saves the positions of every singer. One call runs at a time.
-  Future<Status> save_frames(TakeId take_id, uint32_t first_index, uint32_t frame_count) {
-    all_saved_ = {};
-    unsaved_count_ = frame_count * kSingerCount;
-    for (uint32_t index = first_index; index < first_index + frame_count; ++index) {
-      for (MemberId member_id = 1; member_id <= kSingerCount; ++member_id) {
-        writer_->append_frame(take_id.room_id, member_id, {take_id.number, index, take_id.number},
-                              voices_[member_id - 1][index % kVoiceFrameCount], 0, {});
-      }
-    }
-    return all_saved_.get_future();
-  }
-
-  /// The singers' user ids are "<room id>-<member id>".
-  Future<Status> record_take(TakeId take_id, uint32_t frame_count) {
-    for (uint32_t index = 0; index < frame_count; index += kUsualFrameCount / 4) {
-      std::ignore =
-          co_await save_frames(take_id, index, std::min(kUsualFrameCount / 4, frame_count - index));
-    }
-    pb::TakeDescription take;
-    take.set_room_id(take_id.room_id);
-    take.set_number(take_id.number);
-    take.set_stop_sequence(take_id.number + 1);
-    take.add_segments()->set_sequence(take_id.number);
-    take.mutable_segments(0)->set_take_number(take_id.number);
-    take.add_segments()->set_sequence(take.stop_sequence());
-    take.mutable_segments(1)->set_start_tick(frame_count);
-    for (MemberId member_id = 1; member_id <= kSingerCount; ++member_id) {
-      pb::Participant& singer = *take.add_participants();
-      singer.set_member_id(member_id);
-      singer.set_user_id(fmt::format("{}-{}", format_room_id(take_id.room_id), member_id));
-      singer.set_name(fmt::format("Singer {}", member_id));
-    }
-    co_return co_await writer_->seal_take(take);
-  }
-
- private:
-  Environment environment_;
-  std::unique_ptr<store::TakeWriter> writer_;
-  std::vector<std::vector<audio::Packet>> voices_;
-  size_t unsaved_count_ = 0;
-  Promise<Status> all_saved_;
-};
+std::vector<std::vector<float>> synthesize_voices() {
+  std::vector<std::vector<float>> voices(kSingerCount);
+  for (uint32_t index = 0; index < kSingerCount; ++index)
+    voices[index] = audio::synthesize_voice(index, kVoiceFrameCount, 0.3F);
+  return voices;
+}
 
 class ApiBenchmark {
  public:
@@ -345,11 +284,11 @@ class ApiBenchmark {
   BenchmarkCluster cluster_;
   api_client::ApiClient client_ = cluster_.create_client();
   platform::TlsTransport transport_{cluster_.loop, platform::create_tcp_connector(cluster_.loop),
-                                    load_cluster_secret(cluster_)};
+                                    load_cluster_secret(cluster_.processes)};
   etcd::EtcdStore etcd_{*cluster_.etcd_client};
   cluster::EtcdGuard etcd_guard_{cluster_.loop, cluster_.random, etcd_, *cluster_.etcd_client};
   Environment environment_{cluster_.loop, cluster_.random, transport_, etcd_guard_, etcd_guard_};
-  TakeRecorder recorder_{environment_};
+  TakeRecorder recorder_{environment_, synthesize_voices()};
   StubMixers stub_mixers_{
       environment_,
       format_socket_address(get_or_throw(transport_.listen(*parse_socket_address("127.0.0.1:0"))))};

@@ -1,3 +1,3 @@
 cuckoo_add_module(coordinator DIRECTORIES downloads events http index placement recovery rooms sharing songs status uploads webhooks
-  DEPENDS cuckoo_api cuckoo_archive cuckoo_export cuckoo_cluster cuckoo_lyrics cuckoo_mixer cuckoo_objects cuckoo_store_client cuckoo_web
+  DEPENDS cuckoo_api cuckoo_archive cuckoo_export cuckoo_cluster cuckoo_lyrics cuckoo_mixer cuckoo_objects cuckoo_renditions cuckoo_store_client cuckoo_web
   TEST_DEPENDS cuckoo_api_client cuckoo_simulator cuckoo_store_cluster)

@@ -8,6 +8,7 @@
 #include "cluster/keys.h"
 #include "cluster/relay.h"
 #include "coordinator/downloads/download_api.h"
+#include "coordinator/downloads/rendition_api.h"
 #include "coordinator/downloads/take_api.h"
 #include "coordinator/http/cluster_api.h"
 #include "coordinator/http/link_target.h"
@@ -70,13 +71,18 @@ class CoordinatorService final : public Coordinator {
                   monitor_, feed_),
         member_reader_(confirmation_.get_environment()),
         invitation_api_(confirmation_.get_environment(), authenticator_, room_api_, member_reader_),
-        take_api_(environment.scheduler, room_eraser_, *store_, take_reader_),
+        kept_file_cleaner_(environment.scheduler, directory, take_reader_, options.object_store),
+        take_api_(environment.scheduler, room_eraser_, *store_, take_reader_, kept_file_cleaner_),
         link_access_(environment.scheduler, take_reader_, options.cdn_max_age),
         link_api_(environment, authenticator_, *store_, take_reader_, member_reader_,
                   annotation_queue_),
         saved_mix_api_(environment.scheduler, *store_, take_reader_, annotation_queue_),
         share_page_(environment.scheduler, authenticator_, link_access_, take_reader_, options),
-        download_api_(environment.scheduler, take_reader_, std::move(options.render_workers)),
+        render_queue_(environment.scheduler, take_reader_, std::move(options.render_workers)),
+        file_server_(render_queue_),
+        download_api_(take_reader_, render_queue_, file_server_),
+        rendition_api_(take_reader_, render_queue_, file_server_, options.object_store,
+                       kept_file_cleaner_),
         song_api_(options.object_store, download_api_, member_reader_),
         upload_api_(environment.scheduler, confirmation_, take_reader_, *store_, room_router_,
                     options.max_overrun),
@@ -90,6 +96,7 @@ class CoordinatorService final : public Coordinator {
     share_page_.add_routes(api_router_);
     api_router_.set_link_server(std::bind_front(&LinkAccess::serve_request, &link_access_));
     download_api_.add_routes(api_router_);
+    rendition_api_.add_routes(api_router_);
     song_api_.add_routes(api_router_);
     upload_api_.add_routes(api_router_);
     for (WebhookEndpoint& endpoint : options.webhooks)
@@ -130,7 +137,7 @@ class CoordinatorService final : public Coordinator {
 
   void collect_metrics(Metrics& metrics) const override {
     api_router_.collect_metrics(metrics);
-    download_api_.collect_metrics(metrics);
+    file_server_.collect_metrics(metrics);
     for (const WebhookSender& sender : webhook_senders_) sender.collect_metrics(metrics);
     archive::collect_metrics(archive_ ? archive_->get_archive_status() : archive::ArchiveStatus(),
                              metrics);
@@ -209,13 +216,17 @@ class CoordinatorService final : public Coordinator {
   RoomApi room_api_;
   MemberReader member_reader_;
   InvitationApi invitation_api_;
+  KeptFileCleaner kept_file_cleaner_;
   TakeApi take_api_;
   AnnotationQueue annotation_queue_;
   LinkAccess link_access_;
   LinkApi link_api_;
   SavedMixApi saved_mix_api_;
   SharePage share_page_;
+  RenderQueue render_queue_;
+  FileServer file_server_;
   DownloadApi download_api_;
+  RenditionApi rendition_api_;
   SongApi song_api_;
   UploadApi upload_api_;
   ApiRouter api_router_;

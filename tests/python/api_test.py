@@ -34,6 +34,7 @@ class ApiTest(unittest.TestCase):
         self.check_removal()
         self.check_upload()
         self.check_downloads()
+        self.check_renditions()
         self.check_backing()
         self.check_credentials()
         self.assertFalse(self.call_api("erase_user", user_id="cho")["is_complete"])  # Has a seat.
@@ -116,6 +117,20 @@ class ApiTest(unittest.TestCase):
                           "has_seat": False, "last_listed_take_number": 0})
         response = self.cluster.call_operation("upload_frames", bytes(1 << 20), self.upload_token)
         self.assertIn("at most 262144 bytes", response.body["error"]["message"])
+
+    def check_renditions(self) -> None:
+        take: dict[str, Any] = {"take_id": self.take_id}
+        take["version"] = self.call_api("get_rendition_description", **take)["version"]
+        for extension, magic in (("m4a", b"ftyp"), ("mp3", b"Info"), ("opus", b"OggS"),
+                                 ("flac", b"fLaC"), ("wav", b"RIFF")):
+            whole = self.call_api("get_rendition", format=extension, **take)
+            self.assertIn(magic, whole[:40])
+            part = self.cluster.call_operation(
+                "get_rendition", format=extension, range="bytes=1001-", **take)
+            self.assertEqual((part.status, part.body), (206, whole[1001:]))
+        peaks = self.call_api("get_rendition_peaks", bucket_count=7, **take)["peaks"]
+        self.assertEqual(len(peaks), 7)
+        self.assertTrue(0.1 < max(peaks) < 0.71, peaks)
 
     def check_downloads(self) -> None:
         take: dict[str, Any] = {"take_id": self.take_id}

@@ -52,11 +52,17 @@ CLI::App& add_take_id_command(CLI::App& parent, Context& context, const std::str
                               const std::string& description,
                               std::function<Status(const ApiConnection&, TakeId)> action);
 
+/// Waits while the take is stopped but not yet sealed, or unavailable, as when its stores restart.
+/// Does not wait if no coordinator answers the first request.
+Result<api::Take> wait_until_take_finished(const ApiConnection& connection, TakeId take_id,
+                                           uint32_t revision);
+
 void register_room_commands(CLI::App& app, Context& context);
 void register_invitation_commands(CLI::App& room_command, Context& context);
 void register_song_commands(CLI::App& app, Context& context);
 void register_take_commands(CLI::App& app, Context& context);
 void register_take_export_command(CLI::App& take_command, Context& context);
+void register_take_render_command(CLI::App& take_command, Context& context);
 
 using Table = std::vector<std::vector<std::string>>;
 void print_table(const Table& rows);

@@ -190,6 +190,7 @@ void register_take_commands(CLI::App& app, Context& context) {
   add_room_id_command(take, context, "list", "List a room's takes, oldest first", list_takes);
   add_take_id_command(take, context, "show", "Show a take's state and singers", show_take);
   register_take_export_command(take, context);
+  register_take_render_command(take, context);
   register_link_command(take, context);
   register_revoke_command(take, context);
   add_take_id_command(take, context, "delete", "Delete a finished take permanently", delete_take);

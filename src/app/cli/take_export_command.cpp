@@ -35,32 +35,6 @@ struct ExportArguments {
   uint32_t revision = 0;
 };
 
-/// Waits while the take is stopped but not yet sealed, or unavailable, as when its stores restart.
-/// Does not wait if no coordinator answers the first request.
-Result<api::Take> wait_until_finished(const ApiConnection& connection, TakeId take_id,
-                                      uint32_t revision) {
-  const Time deadline = connection.loop.now() + kFinishTimeout;
-  for (bool is_first = true;; is_first = false) {
-    Result<api::Take> take =
-        connection.loop.run_until_ready(connection.client.get_take(take_id, revision));
-    const bool is_expired = connection.loop.now() >= deadline;
-    if (!is_expired && connection.client.has_received_response() &&
-        (take.has_error(ErrorCode::kUnavailable) || take.has_error(ErrorCode::kUnknownOutcome))) {
-      if (is_first) print_diagnostic("retrying: {}\n", take.error().message);
-      connection.loop.run_until_ready(connection.loop.sleep_for(1s));
-      continue;
-    }
-    if (!take || take->state() == api::TAKE_STATE_FINISHED) return take;
-    if (take->state() == api::TAKE_STATE_RECORDING || is_expired) {
-      return Error{ErrorCode::kConflict,
-                   fmt::format("take {} cannot be exported while its state is {}", take->take_id(),
-                               api::format_enum(take->state()))};
-    }
-    if (is_first) print_diagnostic("waiting for the take's last frames to be saved\n");
-    connection.loop.run_until_ready(connection.loop.sleep_for(100ms));
-  }
-}
-
 struct SingerValue {
   MemberId member_id = 0;
   std::string value;
@@ -183,7 +157,7 @@ Result<std::vector<std::filesystem::path>> render_take_files(
 
 Status run_take_export(const ApiConnection& connection, TakeId take_id,
                        const ExportArguments& arguments) {
-  const Result<api::Take> take = wait_until_finished(connection, take_id, arguments.revision);
+  const Result<api::Take> take = wait_until_take_finished(connection, take_id, arguments.revision);
   if (!take) return take.error();
   if (!take->is_complete()) {
     print_diagnostic("revision {} of the take may lack audio; `cuckoo take show` tells whose\n",
@@ -217,6 +191,30 @@ Status run_take_export(const ApiConnection& connection, TakeId take_id,
 }
 
 }  // namespace
+
+Result<api::Take> wait_until_take_finished(const ApiConnection& connection, TakeId take_id,
+                                           uint32_t revision) {
+  const Time deadline = connection.loop.now() + kFinishTimeout;
+  for (bool is_first = true;; is_first = false) {
+    Result<api::Take> take =
+        connection.loop.run_until_ready(connection.client.get_take(take_id, revision));
+    const bool is_expired = connection.loop.now() >= deadline;
+    if (!is_expired && connection.client.has_received_response() &&
+        (take.has_error(ErrorCode::kUnavailable) || take.has_error(ErrorCode::kUnknownOutcome))) {
+      if (is_first) print_diagnostic("retrying: {}\n", take.error().message);
+      connection.loop.run_until_ready(connection.loop.sleep_for(1s));
+      continue;
+    }
+    if (!take || take->state() == api::TAKE_STATE_FINISHED) return take;
+    if (take->state() == api::TAKE_STATE_RECORDING || is_expired) {
+      return Error{ErrorCode::kConflict,
+                   fmt::format("take {} cannot be exported while its state is {}", take->take_id(),
+                               api::format_enum(take->state()))};
+    }
+    if (is_first) print_diagnostic("waiting for the take's last frames to be saved\n");
+    connection.loop.run_until_ready(connection.loop.sleep_for(100ms));
+  }
+}
 
 void register_take_export_command(CLI::App& take_command, Context& context) {
   const auto arguments = std::make_shared<ExportArguments>();

@@ -71,7 +71,8 @@ class CoordinatorService final : public Service {
           .is_durable = !context.config.s3_url.empty() || context.config.objects_dir_is_durable,
           .keep_duration = context.config.archive_keep_s * 1s};
     }
-    const size_t worker_count = std::clamp<size_t>(platform::get_allowed_cores().size(), 2, 8);
+    // One more for the first bytes of a response, and one for temporary files.
+    const size_t worker_count = std::clamp<size_t>(platform::get_allowed_cores().size(), 2, 8) + 2;
     options.render_workers = render_threads_.emplace(loop, worker_count).get_workers();
     coordinator_ =
         coordinator::create_coordinator(context.environment, context.directory, std::move(options));

@@ -180,6 +180,17 @@ Future<Result<api::FramePage>> ApiClient::read_frames(TakeId take_id, MemberId m
       kStorePolicy);
 }
 
+Future<Result<http::Response>> ApiClient::read_rendition(TakeId take_id, const std::string& format,
+                                                         uint64_t offset, uint64_t size,
+                                                         const std::string& etag) {
+  http::Request request{
+      .target = get_take_path(take_id) + "/rendition?format=" + api::percent_encode(format),
+      .headers = {{"range", fmt::format("bytes={}-{}", offset, offset + size - 1)}}};
+  if (!etag.empty()) request.headers["if-match"] = etag;
+  // A second coordinator would render the file again.
+  return pool_.send_request(std::move(request), {.hedge_delay = 30s, .timeout = 10min});
+}
+
 Future<Result<api::Link>> ApiClient::create_link(TakeId take_id, const api::NewLink& link) {
   return pool_.call_api<api::Link>(make_post_request(get_take_path(take_id) + "/links", link),
                                    kStorePolicy);

@@ -55,6 +55,10 @@ class ApiClient {
   /// The frames of one singer within `run`, which spans at most 3,000 positions.
   Future<Result<api::FramePage>> read_frames(TakeId take_id, MemberId member_id,
                                              const api::FrameRun& run, uint32_t revision = 0);
+  /// Up to `size` bytes of the take's rendition. Fails unless its ETag is `etag`, or that is empty.
+  Future<Result<http::Response>> read_rendition(TakeId take_id, const std::string& format,
+                                                uint64_t offset, uint64_t size,
+                                                const std::string& etag);
   Future<Result<api::Link>> create_link(TakeId take_id, const api::NewLink& link);
   Future<Result<pb::Empty>> revoke_links(TakeId take_id, const api::Revocation& revocation);
   Future<Result<pb::Empty>> delete_take(TakeId take_id);

@@ -8,8 +8,7 @@
 namespace cuckoo::coordinator {
 namespace {
 
-/// A download holds one part in memory, and waits for a worker once per part.
-constexpr uint64_t kPartBytes = 256 << 10;
+constexpr uint64_t kWriteBytes = 256 << 10;
 constexpr uint64_t kMaxBackingBytes = 256 << 20;
 
 /// Reads the query parameter `name`, "MEMBER_ID:VALUE,...", into `field` of the adjustments.
@@ -87,11 +86,11 @@ std::string get_rendering_key(const api::Take& take, const ApiRequest& request, 
     if (name != "token" && name != "revision" && name != "cache_key")
       text += fmt::format("&{}={}", name, api::percent_encode(value));
   }
-  const protocol::Key digest = protocol::compute_sha256(as_byte_span(text));
-  return fmt::format("{:02x}", fmt::join(std::span(digest).first<16>(), ""));
+  return hash_file_key(text);
 }
 
-Result<std::string> render_peaks(const exporting::Take& take, size_t bucket_count) {
+Result<std::shared_ptr<exporting::OutputFile>> render_peaks(const exporting::Take& take,
+                                                            size_t bucket_count) {
   const auto peaks = exporting::compute_peaks(take, bucket_count);
   if (!peaks) return peaks.error();
   api::TakePeaks body;
@@ -100,16 +99,13 @@ Result<std::string> render_peaks(const exporting::Take& take, size_t bucket_coun
     stem.set_member_id(member_id);
     stem.mutable_peaks()->Add(values.begin(), values.end());
   }
-  return api::format_json(body);
+  auto file = exporting::OutputFile::create_unnamed();
+  if (!file) return file;
+  const Status status = (*file)->append_bytes(api::format_json(body));
+  return status ? file : status.error();
 }
 
 }  // namespace
-
-DownloadApi::DownloadApi(Scheduler& scheduler, TakeReader& reader, RenderWorkers workers)
-    : reader_(reader),
-      queue_(scheduler, reader, std::move(workers)),
-      files_(scheduler, [](const File& file) { return file->get_retained_bytes(); }),
-      peaks_(scheduler, [](const std::string& body) { return body.size(); }) {}
 
 void DownloadApi::add_routes(ApiRouter& router) {
   router.add_route({"GET",
@@ -135,13 +131,36 @@ void DownloadApi::add_routes(ApiRouter& router) {
                     Access::kApiKeyOrLink});
 }
 
-Future<Result<api::Take>> DownloadApi::admit_download(const ApiRequest& request) {
-  // Read for every request, so that the cache never serves a deleted take or an erased stem.
-  const Result<SnapshotPointer> snapshot = co_await reader_.get_snapshot(request);
-  if (!snapshot) co_return snapshot.error();
-  const Status capacity = queue_.check_capacity();
-  if (!capacity) co_return capacity.error();
-  co_return (*snapshot)->take;
+Result<exporting::Take> DownloadApi::prepare_take(const ApiRequest& request, const api::Take& take,
+                                                  AbandonmentCheck is_abandoned) {
+  if (const Status status = queue_.check_capacity(); !status) return status.error();
+  const Result<exporting::PassSelection> passes = parse_passes(request, take);
+  if (!passes) return passes.error();
+  return queue_.make_take(take, *passes, std::move(is_abandoned));
+}
+
+Future<Result<FilePointer>> DownloadApi::render_file(
+    TakeId take_id, std::function<Result<std::shared_ptr<exporting::OutputFile>>()> render) {
+  if (const Status status = server_.get_cache().check_space(); !status) co_return status.error();
+  auto pending_content = queue_.run_long_task(take_id, std::move(render));
+  const auto content = co_await pending_content;
+  if (!content) co_return content.error();
+  co_return server_.get_cache().create_file(*content);
+}
+
+Future<Result<FilePointer>> DownloadApi::open_audio(TakeId take_id, Result<exporting::Take> take,
+                                                    std::optional<MemberId> member_id,
+                                                    exporting::AudioFormat format,
+                                                    exporting::MixOptions options) {
+  if (!take) return make_ready_future<Result<FilePointer>>(take.error());
+  if (format != exporting::AudioFormat::kWav || !options.backing_path.empty()) {
+    return render_file(take_id, std::bind_front(exporting::render_whole_file, std::move(*take),
+                                                member_id, format, std::move(options)));
+  }
+  const auto renderer = exporting::open_wav_renderer(std::move(*take), member_id, options);
+  if (!renderer) return make_ready_future<Result<FilePointer>>(renderer.error());
+  return make_ready_future<Result<FilePointer>>(
+      server_.get_cache().create_file(FileSource{(*renderer)->get_layout(), *renderer}));
 }
 
 ApiReply DownloadApi::get_audio(bool is_stem, ApiRequest request) {
@@ -149,35 +168,33 @@ ApiReply DownloadApi::get_audio(bool is_stem, ApiRequest request) {
   if (!format) co_return format.error();
   const Result<exporting::MixOptions> options = parse_mix_options(request);
   if (!options) co_return options.error();
-  Result<api::Take> take = co_await admit_download(request);
-  if (!take) co_return take.error();
-  const Result<exporting::PassSelection> passes = parse_passes(request, *take);
-  if (!passes) co_return passes.error();
+  // Read for every request, so that the cache never serves a deleted take or an erased stem.
+  const Result<SnapshotPointer> snapshot = co_await reader_.get_snapshot(request);
+  if (!snapshot) co_return snapshot.error();
+  const api::Take& take = (*snapshot)->take;
 
   const auto member_id = is_stem ? std::optional(request.member_id) : std::nullopt;
-  const std::string key = get_rendering_key(*take, request, is_stem);
-  const auto permit = limiter_.acquire_permit(request.take_id, key);
+  const std::string key = get_rendering_key(take, request, is_stem);
+  const auto permit = server_.get_limiter().acquire_permit(request.take_id, key);
   if (!permit) co_return permit.error();
-  Future<Result<File>> pending_file =
-      files_.get_or_render(key, request.http.is_abandoned, [&](AbandonmentCheck is_abandoned) {
-        const std::function<Result<File>()> task =
-            std::bind_front(exporting::open_rendered_file,
-                            queue_.make_take(*take, *passes, std::move(is_abandoned)), member_id,
-                            *format, *options);
-        // A WAV file is rendered as it is read.
-        return *format == exporting::AudioFormat::kWav
-                   ? queue_.run_task(task)
-                   : queue_.run_long_task(request.take_id, task);
+  auto pending_file = server_.get_cache().get_or_open(
+      key, request.http.is_abandoned, [&](AbandonmentCheck is_abandoned) {
+        return open_audio(request.take_id, prepare_take(request, take, std::move(is_abandoned)),
+                          member_id, *format, *options);
       });
-  const Result<File> file = co_await pending_file;
+  const Result<FilePointer> file = co_await pending_file;
   if (!file) co_return file.error();
 
-  if (request.query.contains("token")) redact_for_link(*take->mutable_description());
-  const std::string name =
-      is_stem ? exporting::assign_stem_names(take->description())[request.member_id] : "mix";
+  std::string name = "mix";
+  if (is_stem) {
+    pb::TakeDescription description = take.description();
+    if (request.link) redact_for_link(description);
+    name = exporting::assign_stem_names(description)[request.member_id];
+  }
   http::Headers headers = make_audio_headers(name, *format);
   headers["etag"] = fmt::format("\"{}\"", key);
-  co_return make_file_response(request.http, *file, std::move(headers), *permit);
+  ApiReply reply = server_.send_file(request.http, *file, std::move(headers), *permit);
+  co_return co_await reply;
 }
 
 ApiReply DownloadApi::mix_over_backing(ApiRequest request) {
@@ -185,39 +202,37 @@ ApiReply DownloadApi::mix_over_backing(ApiRequest request) {
   if (!format) co_return format.error();
   Result<exporting::MixOptions> options = parse_mix_options(request);
   if (!options) co_return options.error();
-  const auto permit =
-      limiter_.acquire_permit(request.take_id, fmt::format("backing {}", ++backing_mix_count_));
+  const auto permit = server_.get_limiter().acquire_permit(
+      request.take_id, fmt::format("backing {}", ++backing_mix_count_));
   if (!permit) co_return permit.error();
   const auto backing = co_await receive_file(request.http.body_reader);
   if (!backing) co_return backing.error();
-  const Result<api::Take> take = co_await admit_download(request);
-  if (!take) co_return take.error();
-  const Result<exporting::PassSelection> passes = parse_passes(request, *take);
-  if (!passes) co_return passes.error();
+  const Result<SnapshotPointer> snapshot = co_await reader_.get_snapshot(request);
+  if (!snapshot) co_return snapshot.error();
 
   options->backing_path = (*backing)->get_descriptor_path();
   options->backing_name = "in the body";
   const auto warning = std::make_shared<std::string>();
   options->report_timing_warning = [warning](const std::string& text) { *warning = text; };
-  auto pending_file = queue_.run_long_task<Result<File>>(
-      request.take_id, std::bind_front(exporting::open_rendered_file,
-                                       queue_.make_take(*take, *passes, request.http.is_abandoned),
-                                       std::nullopt, *format, *options));
-  const Result<File> file = co_await pending_file;
+  auto pending_file = open_audio(
+      request.take_id, prepare_take(request, (*snapshot)->take, request.http.is_abandoned),
+      std::nullopt, *format, *options);
+  const Result<FilePointer> file = co_await pending_file;
   if (!file) co_return file.error();
   http::Headers headers = make_audio_headers("mix", *format);
   if (!warning->empty()) {
     headers["cuckoo-warning"] = fmt::format(
         "the backing file may be off the beat: {}; backing_offset_ms corrects it", *warning);
   }
-  co_return make_file_response(request.http, *file, std::move(headers), *permit);
+  ApiReply reply = server_.send_file(request.http, *file, std::move(headers), *permit);
+  co_return co_await reply;
 }
 
 Future<Result<std::shared_ptr<exporting::OutputFile>>> DownloadApi::receive_file(
     http::BodyReader read_part) {
   Status status = queue_.check_capacity();
   if (!status) co_return status.error();
-  auto pending_file = queue_.run_task<Result<std::shared_ptr<exporting::OutputFile>>>(
+  auto pending_file = queue_.run_file_task<Result<std::shared_ptr<exporting::OutputFile>>>(
       exporting::OutputFile::create_unnamed);
   const auto file = co_await pending_file;
   if (!file) co_return file.error();
@@ -232,8 +247,8 @@ Future<Result<std::shared_ptr<exporting::OutputFile>>> DownloadApi::receive_file
           fmt::format("the backing file is larger than {} MiB", kMaxBackingBytes >> 20)};
     }
     buffer += *part;
-    if (buffer.size() < kPartBytes && !part->empty()) continue;
-    Future<Status> written = queue_.run_task<Status>(
+    if (buffer.size() < kWriteBytes && !part->empty()) continue;
+    Future<Status> written = queue_.run_file_task<Status>(
         std::bind_front(&exporting::OutputFile::append_bytes, *file, std::exchange(buffer, {})));
     status = co_await written;
     if (!status) co_return status.error();
@@ -241,74 +256,30 @@ Future<Result<std::shared_ptr<exporting::OutputFile>>> DownloadApi::receive_file
   }
 }
 
-http::Response DownloadApi::make_file_response(const http::Request& request, const File& file,
-                                               http::Headers headers,
-                                               DownloadLimiter::Permit permit) {
-  const uint64_t size = file->get_size();
-  auto range = parse_byte_range(http::get_header(request.headers, "range"), size);
-  const std::string expected_etag = http::get_header(request.headers, "if-range");
-  if (request.method != "GET" || (!expected_etag.empty() && expected_etag != headers["etag"]))
-    range.reset();
-  if (range && range->begin == range->end) {
-    http::Response response = api::make_error_response(
-        {ErrorCode::kInvalidArgument, fmt::format("Range is outside the file's {} bytes", size)});
-    response.status = 416;
-    response.headers["etag"] = headers["etag"];
-    response.headers["content-range"] = fmt::format("bytes */{}", size);
-    return response;
-  }
-  if (range) {
-    headers["content-range"] = fmt::format("bytes {}-{}/{}", range->begin, range->end - 1, size);
-  }
-  const ByteRange sent_range = range.value_or(ByteRange{0, size});
-  if (request.method != "POST") headers["accept-ranges"] = "bytes";
-  headers["content-length"] = std::to_string(sent_range.end - sent_range.begin);
-  return {.status = range ? 206 : 200,
-          .headers = std::move(headers),
-          .body_reader = make_body_reader(file, sent_range, std::move(permit))};
-}
-
-http::BodyReader DownloadApi::make_body_reader(const File& file, ByteRange range,
-                                               DownloadLimiter::Permit permit) {
-  return [this, file, permit = std::move(permit), remaining = std::make_shared<ByteRange>(range)] {
-    const uint64_t offset = remaining->begin;
-    const uint64_t size = std::min(kPartBytes, remaining->end - offset);
-    if (size == 0) return make_ready_future<Result<std::string>>(std::string());
-    remaining->begin += size;
-    downloaded_bytes_ += size;
-    return queue_.run_task<Result<std::string>>(
-        [file, offset, size] { return file->read_range(offset, size); });
-  };
-}
-
 ApiReply DownloadApi::get_peaks(ApiRequest request) {
   const Result<int64_t> bucket_count = request.get_integer("bucket_count", 1, 10'000, 1000);
   if (!bucket_count) co_return bucket_count.error();
-  const Result<api::Take> take = co_await admit_download(request);
-  if (!take) co_return take.error();
-  const Result<exporting::PassSelection> passes = parse_passes(request, *take);
-  if (!passes) co_return passes.error();
-  const std::string key = get_rendering_key(*take, request, false);
-  const auto permit = limiter_.acquire_permit(request.take_id, "peaks " + key);
+  const Result<SnapshotPointer> snapshot = co_await reader_.get_snapshot(request);
+  if (!snapshot) co_return snapshot.error();
+  const std::string key = "peaks " + get_rendering_key((*snapshot)->take, request, false);
+  const auto permit = server_.get_limiter().acquire_permit(request.take_id, key);
   if (!permit) co_return permit.error();
-  Future<Result<std::string>> pending_body =
-      peaks_.get_or_render(key, request.http.is_abandoned, [&](AbandonmentCheck is_abandoned) {
-        return queue_.run_long_task<Result<std::string>>(
-            request.take_id,
-            std::bind_front(render_peaks, queue_.make_take(*take, *passes, std::move(is_abandoned)),
-                            *bucket_count));
+  auto pending_file = server_.get_cache().get_or_open(
+      key, request.http.is_abandoned, [&](AbandonmentCheck is_abandoned) {
+        Result<exporting::Take> take =
+            prepare_take(request, (*snapshot)->take, std::move(is_abandoned));
+        if (!take) return make_ready_future<Result<FilePointer>>(take.error());
+        return render_file(request.take_id,
+                           std::bind_front(render_peaks, std::move(*take), *bucket_count));
       });
-  Result<std::string> body = co_await pending_body;
+  const Result<FilePointer> file = co_await pending_file;
+  if (!file) co_return file.error();
+  Result<std::string> body = co_await (*file)->read_range(0, UINT64_MAX, RenderQueue::kUrgentRank);
   if (!body) co_return body.error();
   http::Response response;
   response.headers["content-type"] = api::kJsonContentType;
   response.body = std::move(*body);
   co_return std::move(response);
-}
-
-void DownloadApi::collect_metrics(Metrics& metrics) const {
-  metrics.push_back({"cuckoo_coordinator_downloaded_bytes_total", "Bytes of audio files sent",
-                     static_cast<double>(downloaded_bytes_)});
 }
 
 }  // namespace cuckoo::coordinator

@@ -41,4 +41,23 @@ Result<DownloadLimiter::Permit> DownloadLimiter::acquire_permit(TakeId take_id,
   });
 }
 
+Result<DownloadLimiter::Permit> DownloadLimiter::acquire_listener_permit(TakeId take_id) {
+  if (usage_->listener_count >= kMaxListeners) {
+    return Error{ErrorCode::kUnavailable,
+                 fmt::format("a coordinator sends at most {} renditions at a time", kMaxListeners)};
+  }
+  size_t& take_count = usage_->listener_counts[take_id];
+  if (take_count >= kMaxListenersPerTake) {
+    return Error{ErrorCode::kRateLimited,
+                 fmt::format("a take has at most {} downloads of renditions at a time",
+                             kMaxListenersPerTake)};
+  }
+  ++take_count;
+  ++usage_->listener_count;
+  return Permit(nullptr, [usage = usage_, take_id](void*) {
+    --usage->listener_count;
+    if (--usage->listener_counts[take_id] == 0) usage->listener_counts.erase(take_id);
+  });
+}
+
 }  // namespace cuckoo::coordinator

@@ -2,23 +2,20 @@
 
 #include <algorithm>
 #include <map>
-#include <vector>
 
 #include "base/scheduler.h"
+#include "coordinator/downloads/shared_renderings.h"
 
 namespace cuckoo::coordinator {
 
-/// Returns true once nobody waits for a result. Called on the event loop.
-using AbandonmentCheck = std::function<bool()>;
-
-/// Keeps recent renderings, because a browser asks for the same file at every seek. Concurrent
-/// requests for one key share one rendering. Failures are not kept.
+/// Keeps recent results in memory. Concurrent requests for one key share one rendering. Failures
+/// are not kept.
 template <typename T>
 class RenderCache {
  public:
   static constexpr size_t kMaxEntryCount = 64;
   static constexpr uint64_t kMaxTotalBytes = 1 << 30;
-  /// Also bounds how long the audio of a deleted take stays in a temporary file.
+  /// Also bounds how long the data of a deleted take stays in memory.
   static constexpr Duration kIdleTimeout = 60s;
 
   RenderCache(Scheduler& scheduler, std::function<uint64_t(const T&)> get_size)
@@ -26,55 +23,16 @@ class RenderCache {
     expire_entries();
   }
 
-  /// `render` gets a check that is true if every request for `key` was abandoned before it ended.
-  Future<Result<T>> get_or_render(
-      const std::string& key, AbandonmentCheck is_abandoned,
-      const std::function<Future<Result<T>>(AbandonmentCheck)>& render) {
+  Future<Result<T>> get_or_render(const std::string& key, AbandonmentCheck is_abandoned,
+                                  const typename SharedRenderings<T>::Render& render) {
     if (const auto entry = entries_.find(key); entry != entries_.end()) {
       entry->second.used_at = scheduler_.now();
       return make_ready_future<Result<T>>(entry->second.value);
     }
-    std::shared_ptr<Rendering>& slot = renderings_[key];
-    if (!slot || slot->is_cancelled) slot = std::make_shared<Rendering>();
-    const std::shared_ptr<Rendering> rendering = slot;
-    Future<Result<T>> future =
-        rendering->waiters.emplace_back(Waiter{std::move(is_abandoned)}).promise.get_future();
-    if (rendering->waiters.size() == 1) {
-      // A worker can destroy the check, but not the waiters, which belong to the event loop.
-      render([weak_rendering = std::weak_ptr(rendering)] {
-        const auto unfinished = weak_rendering.lock();
-        return unfinished && unfinished->cancel_if_abandoned();
-      }).then(std::bind_front(&RenderCache::finish_rendering, this, key, rendering));
-    }
-    return future;
+    return renderings_.join_or_render(key, std::move(is_abandoned), render);
   }
 
  private:
-  struct Waiter {
-    AbandonmentCheck is_abandoned;
-    Promise<Result<T>> promise;
-  };
-
-  struct Rendering {
-    bool cancel_if_abandoned() {
-      is_cancelled |=
-          std::ranges::all_of(waiters, [](const Waiter& waiter) { return waiter.is_abandoned(); });
-      return is_cancelled;
-    }
-
-    std::vector<Waiter> waiters;
-    bool is_cancelled = false;
-  };
-
-  void finish_rendering(const std::string& key, const std::shared_ptr<Rendering>& rendering,
-                        const Result<T>& result) {
-    if (const auto slot = renderings_.find(key);
-        slot != renderings_.end() && slot->second == rendering)
-      renderings_.erase(slot);
-    if (result && !rendering->is_cancelled) insert_entry(key, *result);
-    for (const Waiter& waiter : rendering->waiters) waiter.promise.resolve(result);
-  }
-
   struct Entry {
     T value;
     Time used_at;
@@ -105,7 +63,7 @@ class RenderCache {
   Scheduler& scheduler_;
   std::function<uint64_t(const T&)> get_size_;
   std::map<std::string, Entry> entries_;
-  std::map<std::string, std::shared_ptr<Rendering>> renderings_;
+  SharedRenderings<T> renderings_{std::bind_front(&RenderCache::insert_entry, this)};
 };
 
 }  // namespace cuckoo::coordinator

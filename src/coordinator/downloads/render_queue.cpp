@@ -18,30 +18,39 @@ RenderQueue::RenderQueue(Scheduler& scheduler, TakeReader& reader, RenderWorkers
       reader_(reader),
       workers_(std::move(workers)),
       free_workers_(scheduler, workers_.thread_count),
-      long_task_permits_(scheduler, std::max<size_t>(workers_.thread_count, 2) - 1) {}
+      render_permits_(scheduler, std::max<size_t>(workers_.thread_count, 2) - 1),
+      non_urgent_permits_(scheduler, std::max<size_t>(workers_.thread_count, 3) - 2),
+      long_task_permits_(scheduler, std::max<size_t>(workers_.thread_count, 4) - 3) {}
 
 RenderQueue::~RenderQueue() { *is_closed_ = true; }
 
-exporting::Take RenderQueue::make_take(const api::Take& take, exporting::PassSelection passes,
-                                       AbandonmentCheck is_abandoned) {
-  const pb::TakeDescription& description = take.description();
-  const auto read_frames =
-      [reader = &reader_, is_closed = is_closed_, post_to_loop = workers_.post_to_loop,
-       revision = take.revision(), take_id = TakeId{description.room_id(), description.number()}](
-          const exporting::FrameRange& range) -> Result<std::vector<exporting::StoredPacket>> {
+std::function<Result<std::string>(const RenderQueue::Read&)> RenderQueue::make_blocking_reader()
+    const {
+  return [is_closed = is_closed_,
+          post_to_loop = workers_.post_to_loop](const Read& read) -> Result<std::string> {
     // Unlike a condition variable, a promise never makes the event loop wait for a preempted
     // worker.
     const auto promise = std::make_shared<std::promise<Result<std::string>>>();
     auto reply = promise->get_future();
     post_to_loop([=] {
-      reader->read_frames(take_id, range, revision).then([promise](Result<std::string> page) {
-        promise->set_value(std::move(page));
-      });
+      read().then([promise](Result<std::string> bytes) { promise->set_value(std::move(bytes)); });
     });
     while (reply.wait_for(100ms) == std::future_status::timeout) {
       if (*is_closed) return make_stopping_error();
     }
-    return api::extract_packets<exporting::StoredPacket>(parse_frame_page(reply.get()));
+    return reply.get();
+  };
+}
+
+exporting::Take RenderQueue::make_take(const api::Take& take, exporting::PassSelection passes,
+                                       AbandonmentCheck is_abandoned) {
+  const pb::TakeDescription& description = take.description();
+  const auto read_frames = [reader = &reader_, wait_for_read = make_blocking_reader(),
+                            revision = take.revision(),
+                            take_id = TakeId{description.room_id(), description.number()}](
+                               const exporting::FrameRange& range) {
+    return api::extract_packets<exporting::StoredPacket>(parse_frame_page(
+        wait_for_read([=] { return reader->read_frames(take_id, range, revision); })));
   };
   // A worker does not wait for the answer, and sees it at a later block.
   const auto check_cancelled = [is_abandoned = std::move(is_abandoned), is_closed = is_closed_,
@@ -49,7 +58,7 @@ exporting::Take RenderQueue::make_take(const api::Take& take, exporting::PassSel
                                 post_to_loop = workers_.post_to_loop]() -> Status {
     if (*is_closed) return make_stopping_error();
     if (*is_cancelled) return Error{ErrorCode::kUnavailable, "the download was abandoned"};
-    post_to_loop([=] { *is_cancelled = is_abandoned(); });
+    if (is_abandoned) post_to_loop([=] { *is_cancelled = is_abandoned(); });
     return {};
   };
   return {description, read_frames, kThreadsPerTask, std::move(passes), check_cancelled};
@@ -68,10 +77,21 @@ Status RenderQueue::check_capacity() const {
   if (workers_.thread_count == 0) {
     return Error{ErrorCode::kUnavailable, "this coordinator has no render threads"};
   }
-  if (free_workers_.get_waiter_count() >= kMaxQueuedTasksPerWorker * workers_.thread_count) {
+  if (render_permits_.get_waiter_count() >= kMaxQueuedTasksPerWorker * workers_.thread_count) {
     return Error{ErrorCode::kUnavailable, "this coordinator's render queue is full"};
   }
   return {};
+}
+
+Future<> RenderQueue::acquire_render_permit(int rank) {
+  if (rank != kUrgentRank) co_await non_urgent_permits_.acquire_permit(std::nullopt, rank);
+  co_await render_permits_.acquire_permit(std::nullopt, rank);
+  co_return Unit();
+}
+
+void RenderQueue::release_render_permit(int rank) {
+  render_permits_.release_permit();
+  if (rank != kUrgentRank) non_urgent_permits_.release_permit();
 }
 
 Future<> RenderQueue::submit_task(std::function<void()> task) {

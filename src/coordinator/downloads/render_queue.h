@@ -4,7 +4,7 @@
 
 #include "base/semaphore.h"
 #include "coordinator/coordinator.h"
-#include "coordinator/downloads/render_cache.h"
+#include "coordinator/downloads/shared_renderings.h"
 #include "coordinator/downloads/take_reader.h"
 
 namespace cuckoo::coordinator {
@@ -13,35 +13,59 @@ namespace cuckoo::coordinator {
 /// one store read at a time, so downloads cannot load the stores beyond the workers' pace.
 class RenderQueue {
  public:
+  /// Rendering of a lower rank goes first, and one worker is reserved for this rank. Give it to
+  /// what the first bytes of a response wait for.
+  static constexpr int kUrgentRank = 0;
+  /// For what no response waits for.
+  static constexpr int kBackgroundRank = std::numeric_limits<int>::max();
+
   RenderQueue(Scheduler& scheduler, TakeReader& reader, RenderWorkers workers);
   /// Fails the renderings that are running.
   ~RenderQueue();
 
-  /// Returns a take that only tasks of run_task() may render. Rendering fails once `is_abandoned`
-  /// returns true.
+  /// Returns a take that only this queue's tasks may render. Rendering fails once `is_abandoned`
+  /// returns true, unless that is null.
   exporting::Take make_take(const api::Take& take, exporting::PassSelection passes,
                             AbandonmentCheck is_abandoned);
 
-  /// Fails if no download should start now. Tasks of running downloads are always queued.
-  [[nodiscard]] Status check_capacity() const;
+  /// Returns a function that a task can call to run `read` on the event loop and wait for it.
+  using Read = std::function<Future<Result<std::string>>()>;
+  [[nodiscard]] std::function<Result<std::string>(const Read&)> make_blocking_reader() const;
 
-  /// Runs `task` on a worker.
+  /// Fails if no rendering should start now. Tasks of running downloads are always queued.
+  [[nodiscard]] Status check_capacity() const;
+  [[nodiscard]] Scheduler& get_scheduler() const { return scheduler_; }
+
+  /// Runs a short task on a worker, without waiting for a rendering: those leave one worker free.
   template <typename T>
-  Future<T> run_task(std::function<T()> task) {
+  Future<T> run_file_task(std::function<T()> task) {
     const auto result = std::make_shared<std::optional<T>>();
     Future<> completion = submit_task([result, task = std::move(task)] { *result = task(); });
     co_await completion;
     co_return std::move(**result);
   }
 
-  /// Runs a task that reads a whole take. Such tasks leave one worker to the others, and those of
-  /// one take use at most half of the workers.
+  /// Its holder may render about one chunk through run_file_task().
+  Future<> acquire_render_permit(int rank);
+  void release_render_permit(int rank);
+
+  template <typename T>
+  Future<T> run_render_task(int rank, std::function<T()> task) {
+    co_await acquire_render_permit(rank);
+    Future<T> pending_result = run_file_task(std::move(task));
+    T result = co_await pending_result;
+    release_render_permit(rank);
+    co_return std::move(result);
+  }
+
+  /// Runs a task that reads a whole take. Such tasks leave a worker to the chunks of running
+  /// downloads, and those of one take use at most half of the workers.
   template <typename T>
   Future<T> run_long_task(TakeId take_id, std::function<T()> task) {
     const std::shared_ptr<Semaphore> take_permits = get_take_permits(take_id);
     co_await take_permits->acquire_permit();
     co_await long_task_permits_.acquire_permit();
-    Future<T> pending_result = run_task(std::move(task));
+    Future<T> pending_result = run_render_task(kUrgentRank + 1, std::move(task));
     T result = co_await pending_result;
     long_task_permits_.release_permit();
     take_permits->release_permit();
@@ -55,7 +79,10 @@ class RenderQueue {
   Scheduler& scheduler_;
   TakeReader& reader_;
   RenderWorkers workers_;
+  /// Each has one permit fewer than the previous one, and its holders take that one's too.
   Semaphore free_workers_;
+  Semaphore render_permits_;
+  Semaphore non_urgent_permits_;
   Semaphore long_task_permits_;
   std::map<TakeId, std::weak_ptr<Semaphore>> take_permits_;
   std::shared_ptr<std::atomic<bool>> is_closed_ = std::make_shared<std::atomic<bool>>();

@@ -1,9 +1,6 @@
-#include <mutex>
-#include <thread>
-
 #include "coordinator/downloads/render_queue.h"
+#include "coordinator/downloads/test_workers.h"
 #include "coordinator/test_cluster.h"
-#include "tests/store/store_cluster.h"
 
 static const char* libopus_version = "libopus 1.3.1";
 
@@ -36,34 +33,14 @@ class RevisionDownloadTest : public testing::Test {
     return {response.headers["etag"], *wait_for(response.body_reader())};
   }
 
-  /// Runs the simulation and the callbacks that the worker posts.
   template <typename T>
   T wait_for(Future<T> future) {
-    while (!future.is_ready()) {
-      std::unique_lock lock(mutex_);
-      const auto callbacks = std::exchange(callbacks_, {});
-      lock.unlock();
-      for (const auto& callback : callbacks) callback();
-      cluster_.run_for(1ms);
-    }
-    return future.take_value();
+    return workers_.wait_for(cluster_, std::move(future));
   }
 
-  RenderWorkers make_workers() {
-    return {.thread_count = 1,
-            .post_to_worker = [this](std::function<void()> task) { worker_ = std::jthread(task); },
-            .post_to_loop =
-                [this](std::function<void()> callback) {
-                  const std::scoped_lock lock(mutex_);
-                  callbacks_.push_back(std::move(callback));
-                }};
-  }
-
-  std::mutex mutex_;
-  std::vector<std::function<void()>> callbacks_;
-  std::jthread worker_;
+  TestWorkers workers_;
   store::StoreCluster cluster_;
-  TestCoordinator coordinator_{cluster_.simulation, "coordinator-0", make_workers()};
+  TestCoordinator coordinator_{cluster_.simulation, "coordinator-0", workers_.make_workers(1)};
 };
 
 TEST_F(RevisionDownloadTest, EachRevisionHasItsOwnBytesAndEtag) {
@@ -127,11 +104,11 @@ TEST_F(RevisionDownloadTest, ARenderingIsCancelledWhenItsQueueIsDestroyed) {
   TakeReader reader(coordinator_.node.process, coordinator_.node.key_value_store,
                     cluster_.get_client());
   std::optional<RenderQueue> queue(std::in_place, coordinator_.node.process, reader,
-                                   make_workers());
+                                   workers_.make_workers(1));
   const exporting::Take take = queue->make_take({}, {}, [] { return false; });
-  EXPECT_TRUE(exporting::open_rendered_file(take, std::nullopt, exporting::AudioFormat::kOggOpus));
+  EXPECT_TRUE(exporting::render_whole_file(take, std::nullopt, exporting::AudioFormat::kOggOpus));
   queue.reset();
-  EXPECT_TRUE(exporting::open_rendered_file(take, std::nullopt, exporting::AudioFormat::kOggOpus)
+  EXPECT_TRUE(exporting::render_whole_file(take, std::nullopt, exporting::AudioFormat::kOggOpus)
                   .has_error(ErrorCode::kUnavailable));
 }
 

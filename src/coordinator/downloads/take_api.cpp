@@ -24,10 +24,11 @@ Result<http::Response> make_frames_response(const ApiRequest& request, Result<st
 }  // namespace
 
 TakeApi::TakeApi(Scheduler& scheduler, RoomEraser& room_eraser, store::StoreClient& store,
-                 TakeReader& reader)
+                 TakeReader& reader, KeptFileCleaner& cleaner)
     : room_eraser_(room_eraser),
       store_(store),
       reader_(reader),
+      cleaner_(cleaner),
       frame_reads_(scheduler, kMaxConcurrentFrameReads) {}
 
 void TakeApi::add_routes(ApiRouter& router) {
@@ -103,6 +104,8 @@ ApiReply TakeApi::delete_take(ApiRequest request) {
     status = co_await store_.delete_take(request.take_id);
   }
   if (!status) co_return status.error();
+  status = co_await cleaner_.clean_take(request.take_id);
+  if (!status) co_return Error{ErrorCode::kUnknownOutcome, status.error().message};
   co_return api::make_json_response(pb::Empty());
 }
 
@@ -150,6 +153,9 @@ ApiReply TakeApi::erase_user(ApiRequest request) {
   // Otherwise a backup of etcd from before the erasure could go unnoticed.
   const Status record_status = co_await store_.record_etcd_revision();
   if (!record_status) co_return Error{ErrorCode::kUnknownOutcome, record_status.error().message};
+  const Status cleaning_status = co_await cleaner_.clean_user(request.user_id);
+  if (!cleaning_status)
+    co_return Error{ErrorCode::kUnknownOutcome, cleaning_status.error().message};
   api::Erasure erasure;
   erasure.set_is_complete(!rooms->is_active && *are_rooms_erased);
   erasure.set_erased_take_count(result->erased_take_count);

@@ -13,6 +13,8 @@
 #include "base/frame.h"
 #include "base/ids.h"
 #include "base/result.h"
+#include "coordinator/export/file_renderer.h"
+#include "coordinator/export/output_file.h"
 #include "protocol/api/api.pb.h"
 
 // Renders a finished take as audio files, 48 kHz mono, in which time 0 is song position 0. Memory
@@ -28,7 +30,7 @@ struct FrameRange {
   MemberId member_id = 0;
   uint32_t segment = 0;
   uint32_t first_frame_index = 0;
-  uint32_t frame_count = 0;  ///< At most 600.
+  uint32_t frame_count = 0;  ///< At most 2,400.
 };
 
 struct StoredPacket {
@@ -100,26 +102,16 @@ struct MixOptions {
   std::function<void(const std::string&)> report_timing_warning;
 };
 
-/// A rendered file whose bytes depend only on the take and the options, so byte ranges served by
-/// different processes fit together. Thread-safe.
-class RenderedFile {
- public:
-  virtual ~RenderedFile() = default;
-  [[nodiscard]] virtual uint64_t get_size() const = 0;
-  /// An upper bound on the memory or disk space that this object holds between reads.
-  [[nodiscard]] virtual uint64_t get_retained_bytes() const { return get_size(); }
-  /// Returns `size` bytes, or fewer at the end of the file.
-  virtual Result<std::string> read_range(uint64_t offset, size_t size) = 0;
-};
-
-/// Opens the stem of `member_id`, or the mix if it is empty. WAV opens at once and renders only the
-/// ranges that are read. FLAC, Ogg Opus and a mix with a backing file are rendered here, into an
-/// unnamed temporary file.
-/// Fails with kNotFound for an unknown member and kInvalidArgument for bad `options`.
-Result<std::shared_ptr<RenderedFile>> open_rendered_file(Take take,
-                                                         std::optional<MemberId> member_id,
-                                                         AudioFormat format,
-                                                         const MixOptions& options = {});
+/// These render the stem of `member_id`, or the mix if it is empty. They fail with kNotFound for an
+/// unknown member and kInvalidArgument for bad `options`.
+/// The first renders no block yet, and takes no backing file, which can be read only in order.
+Result<std::shared_ptr<FileRenderer>> open_wav_renderer(Take take,
+                                                        std::optional<MemberId> member_id,
+                                                        const MixOptions& options = {});
+/// Returns an unnamed temporary file.
+Result<std::shared_ptr<OutputFile>> render_whole_file(Take take, std::optional<MemberId> member_id,
+                                                      AudioFormat format,
+                                                      const MixOptions& options = {});
 
 /// The length of every rendered file: the furthest song position that the room or a singer reached.
 /// The room's position ends with the song, so only stored frames make a file longer than that.

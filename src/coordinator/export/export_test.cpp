@@ -206,15 +206,6 @@ TEST_F(ExportTest, OpusStemHoldsOriginalPacketsAndDecodesLikeTheWavStem) {
             75);
 }
 
-TEST_F(ExportTest, AFileThatIsReadToItsEndKeepsNoDecodedStems) {
-  record_duet(300);
-  const auto file = *open_rendered_file(take, std::nullopt, AudioFormat::kWav, {});
-  const std::string bytes = *file->read_range(0, file->get_size());
-  requested_frame_count = 0;
-  EXPECT_TRUE(*file->read_range(0, bytes.size()) == bytes);
-  EXPECT_GE(requested_frame_count, 2 * 300);
-}
-
 TEST_F(ExportTest, RendersEachSingersLastPassAlsoPastASegmentEnd) {
   const MemberId ann = add_singer("ann");
   const MemberId bo = add_singer("bo");
@@ -471,13 +462,19 @@ TEST_F(ThreadedExportTest, ByteRangesEqualTheExportedFile) {
          std::map<std::string, std::optional<MemberId>>{{"mix", std::nullopt}, {"bo", 2}}) {
       const auto expected =
           read_bytes(directory / fmt::format("{}.{}", name, get_extension(format)));
-      const auto file = *open_rendered_file(take, member_id, format, options);
-      ASSERT_EQ(file->get_size(), expected.size());
-      for (const size_t offset : {expected.size() - 1, expected.size() / 3, 43UL, 0UL}) {
-        EXPECT_TRUE(*file->read_range(offset, 500'001) == expected.substr(offset, 500'001))
-            << name << " " << get_extension(format) << " at " << offset;
-      }
+      const auto file = *render_whole_file(take, member_id, format, options);
+      EXPECT_TRUE(*file->read_range(0, SIZE_MAX) == expected)
+          << name << " " << get_extension(format);
       EXPECT_EQ(*file->read_range(UINT64_MAX, SIZE_MAX), "");
+      if (format != AudioFormat::kWav) continue;
+      const auto renderer = *open_wav_renderer(take, member_id, options);
+      const std::vector<uint64_t> ends = renderer->get_layout().chunk_ends;
+      ASSERT_EQ(ends.back(), expected.size());
+      for (const uint32_t chunk : {2, 0, 1}) {
+        const uint64_t start = chunk == 0 ? 0 : ends[chunk - 1];
+        EXPECT_TRUE(*renderer->render_chunk(chunk) == expected.substr(start, ends[chunk] - start))
+            << name << " at " << start;
+      }
     }
   }
 }
@@ -485,8 +482,8 @@ TEST_F(ThreadedExportTest, ByteRangesEqualTheExportedFile) {
 TEST_F(ExportTest, WavRangeOfALongTakeReadsOnlyNearbyFrames) {
   add_stored_range(add_singer("ann"), add_segment(0, 10h / kFrameDuration), 0,
                    10h / kFrameDuration);
-  const auto file = *open_rendered_file(take, std::nullopt, AudioFormat::kWav);
-  EXPECT_EQ(file->read_range(file->get_size() / 2, 1000)->size(), 1000);
+  const auto renderer = *open_wav_renderer(take, std::nullopt);
+  EXPECT_TRUE(renderer->render_chunk(renderer->get_layout().chunk_count / 2));
   EXPECT_LT(requested_frame_count, 1200);
 }
 
@@ -504,13 +501,14 @@ TEST_F(SlowExportTest, MemoryDoesNotGrowWithTheTake) {
   EXPECT_LT(peak_bytes, initial_bytes + 13'000'000);  // The decoded take is 115 MB.
 }
 
-TEST_F(SlowExportTest, AWavFileReportsTheMemoryThatItRetains) {
+TEST_F(SlowExportTest, AWavRendererReleasesItsDecodedStems) {
   record_duet(1000);
   const size_t initial_bytes = get_heap_bytes();
-  const auto file = *open_rendered_file(take, std::nullopt, AudioFormat::kWav);
-  ASSERT_TRUE(file->read_range(file->get_size() / 3, 1));
-  EXPECT_GT(get_heap_bytes() - initial_bytes, file->get_size());
-  EXPECT_LE(get_heap_bytes() - initial_bytes, file->get_retained_bytes());
+  const auto renderer = *open_wav_renderer(take, std::nullopt);
+  ASSERT_TRUE(renderer->render_chunk(1));
+  EXPECT_GT(get_heap_bytes(), initial_bytes + 2'000'000);
+  renderer->release_buffers();
+  EXPECT_LT(get_heap_bytes(), initial_bytes + 100'000);
 }
 
 TEST_F(ThreadedExportTest, PeaksFollowEachStem) {
@@ -532,11 +530,12 @@ TEST_F(ThreadedExportTest, ReadFailureLeavesNoFile) {
   };
   EXPECT_TRUE(export_take(take, directory, {}).has_error(ErrorCode::kDataLoss));
   EXPECT_TRUE(fs::is_empty(directory));
-  EXPECT_TRUE(open_rendered_file(take, 1, AudioFormat::kOggOpus).has_error(ErrorCode::kDataLoss));
+  EXPECT_TRUE(render_whole_file(take, 1, AudioFormat::kOggOpus).has_error(ErrorCode::kDataLoss));
   EXPECT_TRUE(compute_peaks(take, 10).has_error(ErrorCode::kDataLoss));
-  const auto file = *open_rendered_file(take, 1, AudioFormat::kWav);
+  const auto renderer = *open_wav_renderer(take, 1);
   for (int attempt = 0; attempt < 2; ++attempt) {
-    EXPECT_TRUE(file->read_range(file->get_size() - 2, 2).has_error(ErrorCode::kDataLoss));
+    EXPECT_TRUE(renderer->render_chunk(renderer->get_layout().chunk_count - 1)
+                    .has_error(ErrorCode::kDataLoss));
   }
 }
 
@@ -549,7 +548,7 @@ TEST_F(ExportTest, BadRequestsNameTheCause) {
   EXPECT_THAT(get_message({.adjustments = {{1, {.offset_ms = 1001}}}}), HasSubstr("offset_ms"));
   EXPECT_THAT(get_message({.adjustments = {{9, {}}}}), HasSubstr("member id 9"));
   EXPECT_THAT(get_message({.backing_path = "missing.wav"}), HasSubstr("missing.wav"));
-  EXPECT_TRUE(open_rendered_file(take, 9, AudioFormat::kWav).has_error(ErrorCode::kNotFound));
+  EXPECT_TRUE(open_wav_renderer(take, 9).has_error(ErrorCode::kNotFound));
 }
 
 TEST_F(ExportTest, ALateStopDoesNotLengthenTheFilesPastTheSong) {
@@ -572,7 +571,7 @@ TEST_F(ExportTest, ATakeWithoutASongEndsAtThePositionLimit) {
   for (const Tick stop_tick : {Tick{13h / kFrameDuration}, Tick{UINT32_MAX}}) {
     take.description.mutable_segments(1)->set_start_tick(stop_tick);
     EXPECT_EQ(get_frame_count(take.description, {}), 4h / kFrameDuration);
-    EXPECT_TRUE(open_rendered_file(take, 1, AudioFormat::kWav));
+    EXPECT_TRUE(open_wav_renderer(take, 1));
   }
 }
 

@@ -4,29 +4,31 @@
 #include <cmath>
 #include <vector>
 
-#include "coordinator/export/true_peak.h"
-
 namespace cuckoo::exporting {
 
-void limit_peaks(std::span<float> samples) {
-  constexpr int kStepSamples = 120;
-  constexpr float kMaxRisePerStep = float{kStepSamples} / kReleaseSamples;
-  constexpr float kMaxFallPerStep = float{kStepSamples} / kAttackSamples;
+void limit_peaks(std::span<const std::span<float>> channels, const LimiterSettings& settings) {
+  constexpr int kStep = kLimiterStepSamples;
+  const float max_rise_per_step = kStep / static_cast<float>(settings.release_samples);
+  const float max_fall_per_step = kStep / static_cast<float>(settings.attack_samples);
 
   // gains[step] applies at the step's first sample, and is low enough for both adjacent steps.
-  const size_t step_count = samples.size() / kStepSamples;
+  const size_t step_count = channels.front().size() / kStep;
   std::vector<float> gains(step_count + 1, 1);
   for (size_t step = 0; step < step_count; ++step) {
-    const float peak = find_true_peak(samples, step * kStepSamples, kStepSamples, kMixCeiling);
-    const float allowed_gain = kMixCeiling / peak;
+    float peak = settings.ceiling;
+    for (const std::span<float> samples : channels)
+      peak = find_true_peak(samples, step * kStep, kStep, peak, settings.max_overshoot);
+    const float allowed_gain = settings.ceiling / peak;
     gains[step] = std::min(gains[step], allowed_gain);
-    gains[step + 1] = std::min(allowed_gain, gains[step] + kMaxRisePerStep);
+    gains[step + 1] = std::min(allowed_gain, gains[step] + max_rise_per_step);
   }
   for (size_t step = step_count; step-- > 0;) {
-    const float gain = gains[step] = std::min(gains[step], gains[step + 1] + kMaxFallPerStep);
-    const float slope = (gains[step + 1] - gain) / kStepSamples;
-    for (int index = 0; index < kStepSamples; ++index) {
-      samples[step * kStepSamples + index] *= gain + slope * static_cast<float>(index);
+    const float gain = gains[step] = std::min(gains[step], gains[step + 1] + max_fall_per_step);
+    const float slope = (gains[step + 1] - gain) / kStep;
+    if (gain == 1 && slope == 0) continue;
+    for (const std::span<float> samples : channels) {
+      for (int index = 0; index < kStep; ++index)
+        samples[step * kStep + index] *= gain + slope * static_cast<float>(index);
     }
   }
 }

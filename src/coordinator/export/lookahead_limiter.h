@@ -2,6 +2,8 @@
 
 #include <span>
 
+#include "coordinator/export/true_peak.h"
+
 namespace cuckoo::exporting {
 
 /// -1 dBTP.
@@ -12,8 +14,20 @@ inline constexpr float kMixCeiling = 0.891F;
 inline constexpr int kReleaseSamples = 48'000;
 inline constexpr int kAttackSamples = 960;
 
-/// Scales `samples`, a whole number of frames, by a piecewise linear gain such that their true peak
-/// is at most kMixCeiling. The gain is exactly 1 away from such peaks.
-void limit_peaks(std::span<float> samples);
+/// The gain is linear within each step.
+inline constexpr int kLimiterStepSamples = 120;
+
+struct LimiterSettings {
+  float ceiling = kMixCeiling;
+  int release_samples = kReleaseSamples;
+  int attack_samples = kAttackSamples;
+  /// See find_true_peak().
+  float max_overshoot = kMaxOvershoot;
+};
+
+/// Scales `channels`, each the same whole number of steps, by one piecewise linear gain such that
+/// their true peak is at most the ceiling. The gain is exactly 1 away from such peaks.
+void limit_peaks(std::span<const std::span<float>> channels, const LimiterSettings& settings);
+inline void limit_peaks(std::span<float> samples) { limit_peaks({&samples, 1}, {}); }
 
 }  // namespace cuckoo::exporting

@@ -4,8 +4,6 @@
 
 #include <set>
 
-#include "coordinator/export/export.h"
-
 namespace cuckoo::exporting {
 namespace {
 
@@ -45,10 +43,10 @@ Status validate_singer(const api::SingerMix& singer, const api::Take& take,
   if (!status) return status;
   const std::vector<Pass> passes = list_passes(take);
   for (const api::PassChoice& choice : singer.passes()) {
-    const uint32_t end_index = choice.has_end_ms() ? choice.end_ms() / kFrameMs : kMaxTakeFrames;
+    const Pass chosen = to_pass(singer.member_id(), choice);
     const auto is_chosen = [&](const Pass& pass) {
-      return pass.member_id == singer.member_id() && pass.segment == choice.segment() &&
-             pass.overlaps_range(choice.start_ms() / kFrameMs, end_index);
+      return pass.member_id == chosen.member_id && pass.segment == chosen.segment &&
+             pass.overlaps_range(chosen.first_frame_index, chosen.end_frame_index);
     };
     if (std::ranges::any_of(passes, is_chosen)) continue;
     return Error{ErrorCode::kInvalidArgument,
@@ -59,6 +57,11 @@ Status validate_singer(const api::SingerMix& singer, const api::Take& take,
 }
 
 }  // namespace
+
+Pass to_pass(MemberId member_id, const api::PassChoice& choice) {
+  return {member_id, choice.segment(), static_cast<uint32_t>(choice.start_ms() / kFrameMs),
+          choice.has_end_ms() ? static_cast<uint32_t>(choice.end_ms() / kFrameMs) : kMaxTakeFrames};
+}
 
 Status validate_mix(const api::Mix& mix, const api::Take& take) {
   const int64_t take_ms = take.frame_count() * kFrameMs;

@@ -8,16 +8,22 @@
 
 namespace cuckoo::exporting {
 
-/// Wraps 20 ms mono Opus packets in Ogg pages (RFC 7845).
+/// Wraps 20 ms Opus packets in Ogg pages (RFC 7845).
 class OggOpusStream {
  public:
   /// Players drop the first `pre_skip_samples` (1 to 960) and then play `sample_count` samples.
   /// The stream ends with the packet that completes them. A `comment` is NAME=VALUE.
-  OggOpusStream(int pre_skip_samples, uint64_t sample_count, const std::string& comment = "");
+  OggOpusStream(int pre_skip_samples, uint64_t sample_count, const std::string& comment = "",
+                int channel_count = 1);
   OggOpusStream(const OggOpusStream&) = delete;
   OggOpusStream& operator=(const OggOpusStream&) = delete;
   ~OggOpusStream();
 
+  /// A page ends after this many packets, which bounds the work of a seek, in silence too.
+  static constexpr int kPacketsPerPage = 50;
+
+  /// Drops the headers, and continues as if `page_count` pages of packets had been taken.
+  void skip_pages(uint32_t page_count);
   void append_packet(std::string_view packet);
 
   /// Returns the pages completed since the previous call.

@@ -2,7 +2,10 @@
 
 #include <fcntl.h>
 #include <fmt/core.h>
+#include <linux/magic.h>
 #include <sys/stat.h>
+#include <sys/uio.h>
+#include <sys/vfs.h>
 #include <unistd.h>
 
 #include <random>
@@ -41,7 +44,10 @@ Result<std::shared_ptr<OutputFile>> OutputFile::create_unnamed() {
 }
 
 OutputFile::OutputFile(int descriptor, std::filesystem::path path)
-    : descriptor_(descriptor), path_(std::move(path)) {}
+    : descriptor_(descriptor), path_(std::move(path)) {
+  struct statfs file_system = {};
+  is_in_memory_ = ::fstatfs(descriptor_, &file_system) == 0 && file_system.f_type == TMPFS_MAGIC;
+}
 
 OutputFile::~OutputFile() {
   ::unlink(path_.c_str());
@@ -56,6 +62,13 @@ Status OutputFile::append_bytes(std::string_view bytes) {
   }
   // Starts write-back, so that it overlaps rendering instead of delaying the caller's sync.
   if (!is_unnamed_) ::sync_file_range(descriptor_, 0, 0, SYNC_FILE_RANGE_WRITE);
+  return {};
+}
+
+Status OutputFile::write_range(uint64_t offset, std::string_view bytes) {
+  errno = ENOSPC;  // A short write sets no errno.
+  if (::pwrite(descriptor_, bytes.data(), bytes.size(), offset) != std::ssize(bytes))
+    return make_errno_error("write", path_);
   return {};
 }
 
@@ -81,13 +94,22 @@ uint64_t OutputFile::get_size() const {
   return attributes.st_size;
 }
 
-Result<std::string> OutputFile::read_range(uint64_t offset, size_t size) {
+Result<std::string> OutputFile::read_range(uint64_t offset, size_t size) const {
   const uint64_t file_size = get_size();
   offset = std::min(offset, file_size);
   std::string bytes(std::min<uint64_t>(size, file_size - offset), '\0');
   if (::pread(descriptor_, bytes.data(), bytes.size(), offset) != std::ssize(bytes)) {
     return make_errno_error("read", path_);
   }
+  return bytes;
+}
+
+std::optional<std::string> OutputFile::read_cached_range(uint64_t offset, size_t size) const {
+  std::string bytes(size, '\0');
+  const iovec buffer{bytes.data(), size};
+  if (::preadv2(descriptor_, &buffer, 1, offset, is_in_memory_ ? 0 : RWF_NOWAIT) !=
+      std::ssize(bytes))
+    return std::nullopt;
   return bytes;
 }
 

@@ -1,13 +1,15 @@
 #pragma once
 
 #include <filesystem>
+#include <memory>
+#include <optional>
 
-#include "coordinator/export/export.h"
+#include "base/result.h"
 
 namespace cuckoo::exporting {
 
 /// A file being written under a temporary name. It is deleted on destruction unless published.
-class OutputFile final : public RenderedFile {
+class OutputFile {
  public:
   static Result<std::shared_ptr<OutputFile>> create_in(const std::filesystem::path& directory);
   /// Creates it in the system's temporary directory without a name, so a crash leaves nothing.
@@ -16,9 +18,10 @@ class OutputFile final : public RenderedFile {
   OutputFile(int descriptor, std::filesystem::path path);
   OutputFile(const OutputFile&) = delete;
   OutputFile& operator=(const OutputFile&) = delete;
-  ~OutputFile() override;
+  ~OutputFile();
 
   Status append_bytes(std::string_view bytes);
+  Status write_range(uint64_t offset, std::string_view bytes);
   Status clear_content();
   Status sync_content();
   Status publish_as(const std::filesystem::path& path);
@@ -28,13 +31,18 @@ class OutputFile final : public RenderedFile {
   }
   [[nodiscard]] int get_descriptor() const { return descriptor_; }
 
-  [[nodiscard]] uint64_t get_size() const override;
-  Result<std::string> read_range(uint64_t offset, size_t size) override;
+  [[nodiscard]] uint64_t get_size() const;
+  /// Returns `size` bytes, or fewer at the end of the file.
+  [[nodiscard]] Result<std::string> read_range(uint64_t offset, size_t size) const;
+  /// Returns nothing unless all the bytes are in the page cache. Never waits for the disk.
+  [[nodiscard]] std::optional<std::string> read_cached_range(uint64_t offset, size_t size) const;
 
  private:
   int descriptor_;
   std::filesystem::path path_;
   bool is_unnamed_ = false;
+  /// tmpfs has no disk, and refuses RWF_NOWAIT.
+  bool is_in_memory_ = false;
 };
 
 }  // namespace cuckoo::exporting

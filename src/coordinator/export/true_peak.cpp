@@ -2,7 +2,9 @@
 
 #include <algorithm>
 #include <array>
+#include <bit>
 #include <cmath>
+#include <cstdint>
 #include <numbers>
 
 namespace cuckoo::exporting {
@@ -11,8 +13,6 @@ namespace {
 constexpr int kOversampling = 4;
 constexpr int kTapCount = 2 * kTruePeakContextSamples;
 constexpr int kStepSamples = 120;
-/// Exceeds the sum of the magnitudes of any phase's taps.
-constexpr float kMaxOvershoot = 2.4F;
 
 using Taps = std::array<float, kTapCount>;
 
@@ -34,22 +34,25 @@ std::array<Taps, kOversampling - 1> make_phase_filters() {
 }  // namespace
 
 float find_peak(std::span<const float> samples) {
-  float peak = 0;
-  for (const float sample : samples) peak = std::max(peak, std::abs(sample));
-  return peak;
+  // The bits of magnitudes order like their values, and a maximum of integers vectorizes.
+  int32_t peak_bits = 0;
+  for (const float sample : samples)
+    peak_bits = std::max(peak_bits, std::bit_cast<int32_t>(sample) & INT32_MAX);
+  return std::bit_cast<float>(peak_bits);
 }
 
-float find_true_peak(std::span<const float> samples, size_t first, size_t count, float minimum) {
+float find_true_peak(std::span<const float> samples, size_t first, size_t count, float minimum,
+                     float max_overshoot) {
   static const auto filters = make_phase_filters();
   float peak = minimum;
   for (size_t start = first; start < first + count; start += kStepSamples) {
     const size_t step_size = std::min<size_t>(kStepSamples, first + count - start);
-    std::array<float, kStepSamples + kTapCount> window{};
     const size_t history_size = std::min<size_t>(start, kTruePeakContextSamples - 1);
     const size_t end = std::min(samples.size(), start + step_size + kTruePeakContextSamples);
-    std::copy(samples.begin() + start - history_size, samples.begin() + end,
-              window.begin() + (kTruePeakContextSamples - 1 - history_size));
-    if (find_peak(window) * kMaxOvershoot <= peak) continue;
+    const std::span<const float> context = samples.first(end).subspan(start - history_size);
+    if (find_peak(context) * max_overshoot <= peak) continue;
+    std::array<float, kStepSamples + kTapCount> window{};
+    std::ranges::copy(context, window.begin() + (kTruePeakContextSamples - 1 - history_size));
     peak = std::max(peak, find_peak(samples.subspan(start, step_size)));
     for (const Taps& taps : filters) {
       std::array<float, kStepSamples> values{};

@@ -3,8 +3,8 @@
 #include <algorithm>
 #include <optional>
 
-#include "audio/opus_codec.h"
 #include "audio/signal.h"
+#include "coordinator/export/packet_decoder.h"
 
 namespace cuckoo::exporting {
 namespace {
@@ -23,13 +23,12 @@ static_assert(kReferenceFrames + kMinSoundFrames + kMaxPauseFrames <= kVoiceCont
 
 /// Returns each frame's mean square.
 std::vector<float> measure_powers(std::span<const std::string> packets) {
-  audio::Decoder decoder;
-  audio::PcmFrame samples;
+  const std::vector<float> samples = decode_packets(packets);
   std::vector<float> powers(packets.size());
   for (size_t index = 0; index < packets.size(); ++index) {
-    if (packets[index].empty()) continue;
-    decoder.decode_frame(as_byte_span(packets[index]), samples);
-    powers[index] = audio::compute_dot_product(samples, samples) / kFrameSamples;
+    const auto frame = std::span(samples).subspan(index * kFrameSamples, kFrameSamples);
+    if (!packets[index].empty())
+      powers[index] = audio::compute_dot_product(frame, frame) / kFrameSamples;
   }
   return powers;
 }

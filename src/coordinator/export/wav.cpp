@@ -8,14 +8,14 @@
 
 namespace cuckoo::exporting {
 
-std::string encode_wav_header(uint64_t sample_count) {
-  const uint32_t data_size = sample_count * kWavBytesPerSample;
-  const std::string format = encode_integer<uint16_t>(1) +  // PCM
-                             encode_integer<uint16_t>(1) +  // Channel count
-                             encode_integer<uint32_t>(kSampleRate) +
-                             encode_integer<uint32_t>(kSampleRate * kWavBytesPerSample) +
-                             encode_integer<uint16_t>(kWavBytesPerSample) +
-                             encode_integer<uint16_t>(8 * kWavBytesPerSample);
+std::string encode_wav_header(uint64_t sample_count, int channel_count) {
+  const size_t block_size = channel_count * kWavBytesPerSample;
+  const uint32_t data_size = sample_count * block_size;
+  const std::string format =
+      encode_integer<uint16_t>(1) +  // PCM
+      encode_integer<uint16_t>(channel_count) + encode_integer<uint32_t>(kSampleRate) +
+      encode_integer<uint32_t>(kSampleRate * block_size) + encode_integer<uint16_t>(block_size) +
+      encode_integer<uint16_t>(8 * kWavBytesPerSample);
   const std::string chunks = "WAVEfmt " + encode_integer<uint32_t>(format.size()) + format +
                              "data" + encode_integer<uint32_t>(data_size);
   return "RIFF" + encode_integer<uint32_t>(chunks.size() + data_size) + chunks;

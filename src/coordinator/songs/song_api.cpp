@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include "coordinator/lyrics/lyrics.h"
+#include "coordinator/renditions/track.h"
 
 namespace cuckoo::coordinator {
 namespace {
@@ -21,6 +22,16 @@ Status check_song_access(const pb::RoomRecord& record, const pb::TicketClaims& t
   if (may_choose_song || (!song_id.empty() && song_id == record.state().song().id())) return {};
   return Error{ErrorCode::kPermissionDenied,
                "a member who may not choose the song reads only the room's song"};
+}
+
+using IndexedTrack = std::pair<exporting::BackingTrack, pb::TrackIndex>;
+
+Result<IndexedTrack> convert_and_index_track(const std::string& path) {
+  Result<exporting::BackingTrack> track = exporting::convert_backing_track(path);
+  if (!track) return track.error();
+  Result<pb::TrackIndex> index = renditions::index_track(track->flac_bytes);
+  if (!index) return index.error();
+  return IndexedTrack(std::move(*track), std::move(*index));
 }
 
 Future<Result<api::Lyrics>> receive_lyrics(http::BodyReader read_part) {
@@ -85,11 +96,11 @@ ApiReply SongApi::add_song(ApiRequest request) {
   if (!status) co_return status.error();
   const auto file = co_await download_api_.receive_file(request.http.body_reader);
   if (!file) co_return file.error();
-  auto conversion = download_api_.get_queue().run_long_task<Result<exporting::BackingTrack>>(
-      TakeId(), std::bind_front(exporting::convert_backing_track, (*file)->get_descriptor_path()));
-  Result<exporting::BackingTrack> track = co_await conversion;
+  auto conversion = download_api_.get_queue().run_long_task<Result<IndexedTrack>>(
+      TakeId(), std::bind_front(convert_and_index_track, (*file)->get_descriptor_path()));
+  Result<IndexedTrack> track = co_await conversion;
   if (!track) co_return track.error();
-  auto addition = library_->add_song(title, std::move(*track));
+  auto addition = library_->add_song(title, std::move(track->first), std::move(track->second));
   const Result<api::StoredSong> song = co_await addition;
   if (!song) co_return song.error();
   co_return api::make_json_response(*song, 201);

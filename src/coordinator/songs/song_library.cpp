@@ -15,6 +15,8 @@ const std::string kSongLyricsPrefix = "songs/v1/lyrics/";
 const std::string kSongSourcePrefix = "songs/v1/sources/";
 /// FLAC.
 const std::string kSongTrackPrefix = "songs/v1/tracks/";
+/// pb::TrackIndex.
+const std::string kSongIndexPrefix = "songs/v1/indexes/";
 
 template <typename Message>
 Future<Result<Message>> read_song_object(objects::ObjectStore& store, std::string key) {
@@ -35,7 +37,8 @@ Result<std::string> parse_song_id(std::string_view text) {
 }
 
 Future<Result<api::StoredSong>> SongLibrary::add_song(std::string title,
-                                                      exporting::BackingTrack track) {
+                                                      exporting::BackingTrack track,
+                                                      pb::TrackIndex index) {
   api::StoredSong song;
   song.set_id(track.sha256.substr(0, kSongIdDigits));
   song.set_title(title);
@@ -45,7 +48,9 @@ Future<Result<api::StoredSong>> SongLibrary::add_song(std::string title,
   auto track_write = store_.put_object(kSongTrackPrefix + song.id(), std::move(track.flac_bytes));
   auto source_write =
       store_.put_object(kSongSourcePrefix + song.id(), std::move(track.source_bytes));
-  Status status = co_await track_write;
+  Status status = co_await set_index(song.id(), index);
+  if (!status) co_return status.error();
+  status = co_await track_write;
   if (!status) co_return status.error();
   status = co_await source_write;
   if (!status) co_return status.error();
@@ -80,7 +85,7 @@ Future<Result<api::SongPage>> SongLibrary::list_songs(std::string after_id, size
 
 Future<Status> SongLibrary::delete_song(std::string song_id) {
   const std::vector<std::string> prefixes = {kSongLyricsPrefix, kSongSourcePrefix, kSongTrackPrefix,
-                                             kSongEntryPrefix};
+                                             kSongIndexPrefix, kSongEntryPrefix};
   for (const std::string& prefix : prefixes) {
     const Status status = co_await store_.delete_object(prefix + song_id);
     if (!status) co_return status;
@@ -98,13 +103,25 @@ Future<Result<api::Lyrics>> SongLibrary::get_lyrics(std::string song_id) {
   co_return lyrics;
 }
 
+Future<Result<pb::TrackIndex>> SongLibrary::get_index(const std::string& song_id) {
+  return read_song_object<pb::TrackIndex>(store_, kSongIndexPrefix + song_id);
+}
+
+Future<Status> SongLibrary::set_index(const std::string& song_id, const pb::TrackIndex& index) {
+  return store_.put_object(kSongIndexPrefix + song_id, index.SerializeAsString());
+}
+
+Future<Result<std::string>> SongLibrary::read_track(const std::string& song_id,
+                                                    std::optional<objects::ObjectRange> range) {
+  return store_.get_object(kSongTrackPrefix + song_id, range);
+}
+
 http::BodyReader SongLibrary::open_track(const api::StoredSong& song,
                                          std::shared_ptr<const void> permit) {
   return [this, song, permit = std::move(permit), next_offset = std::make_shared<uint64_t>()] {
     const uint64_t offset = std::exchange(*next_offset, *next_offset + kTrackPartBytes);
     if (offset >= song.track_bytes()) return make_ready_future<Result<std::string>>(std::string());
-    return store_.get_object(kSongTrackPrefix + song.id(),
-                             objects::ObjectRange{offset, kTrackPartBytes});
+    return read_track(song.id(), objects::ObjectRange{offset, kTrackPartBytes});
   };
 }
 

@@ -15,6 +15,14 @@
 namespace cuckoo::mixer {
 namespace {
 
+void record_gain(pb::TakeDescription& take, const std::string& user_id, float gain_db) {
+  for (pb::Participant& participant : *take.mutable_participants()) {
+    if (participant.user_id() != user_id) continue;
+    participant.clear_gain_db();
+    if (gain_db != 0) participant.set_gain_db(gain_db);
+  }
+}
+
 void add_participant(pb::TakeDescription& take, const pb::Member& member) {
   const auto has_id = [&](const pb::Participant& participant) {
     return participant.member_id() == member.id();
@@ -57,15 +65,23 @@ void open_take(pb::RoomRecord& record, const pb::RoomEvent& event) {
   *take.mutable_song() = record.state().song();
   take.set_started_unix_ms(record.clock_origin_unix_ms() +
                            get_tick_start(event.segment().start_tick()).time_since_epoch() / 1ms);
-  for (const pb::Member& member : record.state().members()) add_participant(take, member);
+  for (const pb::Member& member : record.state().members()) {
+    add_participant(take, member);
+    record_gain(take, member.user_id(), member.gain_db());
+  }
   for (pb::Participant& participant : *take.mutable_participants())
     start_capture(participant, *protocol::find_member(record.state(), participant.member_id()), 0);
 }
 
 void update_recording_take(pb::TakeDescription& take, const pb::RoomEvent& event) {
   if (event.has_segment()) *take.add_segments() = event.segment();
-  if (event.has_member()) add_participant(take, event.member());
+  if (event.has_member()) {
+    add_participant(take, event.member());
+    record_gain(take, event.member().user_id(), event.member().gain_db());
+  }
   const pb::CommandKind kind = event.command().kind();
+  if (kind == pb::COMMAND_SET_GAIN)
+    record_gain(take, event.command().user_id(), event.command().gain_db());
   if (kind == pb::COMMAND_STOP || kind == pb::COMMAND_CLOSE)
     take.set_stop_sequence(event.sequence());
   if (take.stop_sequence() != 0 && !event.has_segment()) take.set_stop_tick(event.tick());

@@ -1,0 +1,23 @@
+#pragma once
+
+#include "coordinator/downloads/take_snapshots.h"
+
+// Where renditions are kept in the object store:
+//   renditions/v1/takes/TAKE/STATE/FILE.entry   pb::KeptFile, written last
+//   renditions/v1/takes/TAKE/STATE/FILE.N       Part N of the file
+//   renditions/v1/users/USER_HASH/TAKE          Empty, written first, for each singer
+
+namespace cuckoo::coordinator {
+
+inline const std::string kKeptTakesPrefix = "renditions/v1/takes/";
+inline const std::string kKeptUsersPrefix = "renditions/v1/users/";
+
+/// Changes with the take's revision, its erasures and its saved mix.
+std::string hash_take_state(const TakeSnapshot& snapshot);
+
+inline std::string make_kept_take_prefix(TakeId take_id) {
+  return kKeptTakesPrefix + format_take_id(take_id) + "/";
+}
+std::string make_kept_user_prefix(const std::string& user_id);
+
+}  // namespace cuckoo::coordinator

@@ -1,0 +1,257 @@
+#include <fmt/core.h>
+
+#include "audio/opus_codec.h"
+#include "audio/synthetic_voice.h"
+#include "coordinator/downloads/kept_file_cleaner.h"
+#include "coordinator/downloads/kept_file_keys.h"
+#include "coordinator/downloads/test_workers.h"
+#include "coordinator/export/flac_writer.h"
+#include "coordinator/test_cluster.h"
+
+namespace cuckoo::coordinator {
+namespace {
+
+using RequestKind = objects::ObjectStore::Request::Kind;
+
+/// Two coordinators with real render threads, in front of simulated stores and a bucket.
+class ThreadedRenditionApiTest : public testing::Test {
+ protected:
+  static constexpr TakeId kTakeId{0xa1, 1};
+  static constexpr uint32_t kFrameCount = 600;
+  static constexpr std::string_view kSongId = "0123456789abcdef";
+
+  ThreadedRenditionApiTest() {
+    pb::TakeDescription description = store::make_description(kTakeId, kFrameCount);
+    description.mutable_song()->set_id(std::string(kSongId));
+    for (const pb::Participant& participant : description.participants()) {
+      const auto packets =
+          audio::encode_stream(audio::synthesize_voice(participant.member_id(), 100, 0.3F),
+                               {.prediction_disabled = true});
+      for (uint32_t first = 0; first < kFrameCount; first += packets.size()) {
+        store::TakeAddition addition{kTakeId, participant};
+        for (uint32_t index = 0; index < packets.size(); ++index)
+          addition.frames.push_back(
+              {{kTakeId.number, first + index}, as_string_view(packets[index])});
+        EXPECT_TRUE(wait_for(cluster_.get_client().add_to_take(addition)));
+      }
+    }
+    wait_for(cluster_.start_seal(description));
+  }
+
+  template <typename T>
+  T wait_for(Future<T> future) {
+    return workers_.wait_for(cluster_, std::move(future));
+  }
+
+  void run_until(const std::function<bool()>& is_done) {
+    for (int step = 0; step < 50'000 && !is_done(); ++step) workers_.run_step(cluster_);
+    ASSERT_TRUE(is_done());
+  }
+
+  /// `path` is relative to the take unless it starts with "/v1".
+  Future<http::Response> send_request(size_t coordinator, std::string method, std::string path,
+                                      std::string range = "", std::string body = "") {
+    http::Request request{
+        method,
+        path.starts_with("/v1") ? path : "/v1/takes/" + format_take_id(kTakeId) + path,
+        {{"authorization", "Bearer " + kTestApiKey}},
+        body};
+    if (!range.empty()) request.headers["range"] = "bytes=" + range;
+    http::Response response = co_await coordinators_[coordinator].service->handle_request(request);
+    while (response.body_reader) {
+      const Result<std::string> part = co_await response.body_reader();
+      if (!part) response.status = 0;
+      if (!part || part->empty()) break;
+      response.body += *part;
+    }
+    response.body_reader = nullptr;
+    co_return response;
+  }
+
+  http::Response get(size_t coordinator, const std::string& path, const std::string& range = "") {
+    return wait_for(send_request(coordinator, "GET", path, range));
+  }
+
+  api::RenditionDescription get_description(size_t coordinator = 0) {
+    api::RenditionDescription description;
+    EXPECT_TRUE(api::parse_json(get(coordinator, "/rendition/description").body,
+                                api::UnknownFields::kReject, description));
+    return description;
+  }
+
+  double get_metric(size_t coordinator, const std::string& name) {
+    Metrics metrics;
+    coordinators_[coordinator].service->collect_metrics(metrics);
+    return std::ranges::find(metrics, "cuckoo_coordinator_" + name, &Metrics::value_type::name)
+        ->value;
+  }
+
+  [[nodiscard]] size_t count_keys(const std::string& text) const {
+    return std::ranges::count_if(bucket_.objects, [&](const auto& object) {
+      return object.first.find(text) != std::string::npos;
+    });
+  }
+
+  /// Returns the file once it is kept.
+  http::Response render_and_keep(const std::string& path = "/rendition?format=wav") {
+    http::Response response = get(0, path);
+    EXPECT_EQ(response.status, 200);
+    run_until([&] { return count_keys(response.headers["etag"].substr(1, 32) + ".entry") == 1; });
+    cluster_.run_for(1s);
+    return response;
+  }
+
+  TestWorkers workers_;
+  store::StoreCluster cluster_;
+  simulator::Bucket bucket_{cluster_.simulation.network};
+  std::array<TestCoordinator, 2> coordinators_{
+      TestCoordinator{cluster_.simulation, "coordinator-0", workers_.make_workers(4), &bucket_},
+      TestCoordinator{cluster_.simulation, "coordinator-1", workers_.make_workers(4), &bucket_}};
+};
+
+TEST_F(ThreadedRenditionApiTest, AHundredListenersCostOneRenderingInEveryFormat) {
+  for (const std::string path :
+       {"/rendition?format=m4a", "/rendition?format=mp3", "/rendition?format=opus",
+        "/rendition?format=flac", "/rendition?format=wav", "/mix"}) {
+    SCOPED_TRACE(path);
+    const double chunk_count = get_metric(0, "rendered_chunks_total");
+    std::vector<Future<http::Response>> replies;
+    replies.reserve(100);
+    for (int index = 0; index < 100; ++index)
+      replies.push_back(
+          send_request(0, "GET", path, index == 0 ? "" : fmt::format("{}-", 2000 * index)));
+    const std::string whole = wait_for(replies[0]).body;
+    for (int index = 1; index < 100; ++index) {
+      const http::Response response = wait_for(replies[index]);
+      ASSERT_EQ(response.status, 206);
+      ASSERT_TRUE(response.body == whole.substr(size_t{2000} * index));
+    }
+    EXPECT_EQ(get_metric(0, "rendered_chunks_total") - chunk_count, 3);
+  }
+}
+
+TEST_F(ThreadedRenditionApiTest, AKeptFileIsServedWithoutAWorkerOnAnyCoordinator) {
+  http::Response rendered = render_and_keep();
+  const std::string peaks = get(0, "/rendition/peaks?bucket_count=3").body;
+  run_until([&] { return count_keys(".entry") == 2; });
+  ASSERT_EQ(get(1, "/rendition?format=wav", "0-1").body, "RI");
+
+  workers_.is_paused = true;
+  http::Response kept = get(1, "/rendition?format=wav");
+  EXPECT_TRUE(kept.body == rendered.body);
+  EXPECT_EQ(kept.headers["etag"], rendered.headers["etag"]);
+  EXPECT_EQ(get(1, "/rendition/peaks?bucket_count=3").body, peaks);
+  workers_.is_paused = false;
+  EXPECT_EQ(get_metric(1, "rendered_files_total"), 0);
+
+  run_until([&] { return get_metric(1, "cached_file_bytes") > 0; });
+  for (int step = 0; step < 200; ++step) workers_.run_step(cluster_);
+  cluster_.run_for(63s);
+  run_until(
+      [&] { return get_metric(0, "cached_file_bytes") + get_metric(1, "cached_file_bytes") == 0; });
+}
+
+TEST_F(ThreadedRenditionApiTest, ADamagedKeptFileIsNeverServedAndIsReplaced) {
+  const std::string expected = render_and_keep().body;
+  const auto part = std::ranges::find_if(
+      bucket_.objects, [](const auto& object) { return object.first.ends_with(".0"); });
+  const std::string part_key = part->first;
+  part->second[300'000] ^= 1;
+  const http::Response cut = get(1, "/rendition?format=wav");
+  EXPECT_EQ(cut.status, 0);
+  EXPECT_TRUE(expected.starts_with(cut.body));
+  EXPECT_TRUE(get(1, "/rendition?format=wav").body == expected);
+  run_until([&] { return count_keys(".entry") == 1 && bucket_.objects[part_key] == expected; });
+
+  cluster_.run_for(2min);
+  bucket_.objects.erase(part_key);
+  EXPECT_TRUE(get(0, "/rendition?format=wav").body == expected);
+}
+
+TEST_F(ThreadedRenditionApiTest, AnEditMakesANewVersionAndRemovesTheKeptFiles) {
+  const std::string version = get_description().version();
+  http::Response before = render_and_keep("/rendition?version=" + version);
+  ASSERT_EQ(wait_for(send_request(1, "PUT", "/saved-mix", "", R"({"trim_end_ms": 3000})")).status,
+            200);
+  EXPECT_EQ(get(0, "/rendition?version=" + version).status, 409);
+  http::Response after = render_and_keep("/rendition");
+  EXPECT_NE(after.headers["etag"], before.headers["etag"]);
+  EXPECT_EQ(count_keys(".entry"), 1);
+  EXPECT_EQ(get_description().duration_ms(), 3000);
+}
+
+TEST_F(ThreadedRenditionApiTest, ErasureAndDeletionRemoveTheKeptFilesBeforeTheySucceed) {
+  const http::Response before = render_and_keep();
+  bucket_.faults.is_down = true;
+  EXPECT_EQ(wait_for(send_request(1, "DELETE", "/v1/users/user-1")).status, 504);
+  bucket_.faults.is_down = false;
+  EXPECT_EQ(wait_for(send_request(1, "DELETE", "/v1/users/user-1")).status, 200);
+  EXPECT_EQ(count_keys(kKeptTakesPrefix) + count_keys(make_kept_user_prefix("user-1")), 0);
+  EXPECT_FALSE(render_and_keep().body == before.body);
+  EXPECT_EQ(get_description().mix().singers_size(), 1);
+  run_until([&] { return count_keys(".entry") == 2; });
+
+  EXPECT_EQ(wait_for(send_request(1, "DELETE", "")).status, 200);
+  EXPECT_EQ(count_keys(kKeptTakesPrefix), 0);
+  EXPECT_EQ(get(0, "/rendition?format=wav").status, 404);
+}
+
+TEST_F(ThreadedRenditionApiTest, AWriteThatEndsAfterAnErasureOnAnotherCoordinatorIsRemoved) {
+  // The write of the entry takes effect only after the erasure has succeeded.
+  std::optional<simulator::Bucket::Request> delayed_write;
+  bucket_.request_hook = [&](const simulator::Bucket::Request& request) -> Status {
+    if (request.kind != RequestKind::kPut || !request.key.ends_with(".entry")) return {};
+    delayed_write = request;
+    coordinators_[0].node.process.pause();
+    return {};
+  };
+  ASSERT_EQ(get(0, "/rendition").status, 200);
+  run_until([&] { return delayed_write.has_value(); });
+  EXPECT_EQ(wait_for(send_request(1, "DELETE", "/v1/users/user-1")).status, 200);
+  ASSERT_EQ(count_keys(kKeptTakesPrefix), 0);
+  ASSERT_TRUE(bucket_.apply_request(*delayed_write));
+  coordinators_[0].node.process.resume();
+  run_until([&] { return count_keys(kKeptTakesPrefix) == 0; });
+}
+
+TEST_F(ThreadedRenditionApiTest, ARenderingThatEndsAfterAnErasureWritesNothing) {
+  ASSERT_EQ(get(0, "/rendition", "0-1").status, 206);
+  workers_.is_paused = true;
+  EXPECT_EQ(wait_for(send_request(1, "DELETE", "/v1/users/user-1")).status, 200);
+  workers_.is_paused = false;
+  for (int step = 0; step < 3000; ++step) workers_.run_step(cluster_);
+  EXPECT_EQ(bucket_.request_counts[RequestKind::kPut], 0);
+}
+
+TEST_F(ThreadedRenditionApiTest, TheSweepRemovesOnlyTheFilesOfATakeThatTheStoresHaveDropped) {
+  render_and_keep();
+  const auto kept_objects = bucket_.objects;
+  const std::string other_take = format_take_id({0xf000'0000'0000'00a1, 7});
+  bucket_.objects[kKeptTakesPrefix + other_take + "/state/file.0"] = "audio";
+  bucket_.objects[make_kept_user_prefix("user-1") + other_take] = "";
+  cluster_.run_for(KeptFileCleaner::kFirstSweepDelay + 10s);
+  EXPECT_TRUE(bucket_.objects == kept_objects);
+}
+
+TEST_F(ThreadedRenditionApiTest, ASongOfAnEarlierReleaseIsIndexedAtItsFirstUse) {
+  const api::RenditionDescription before = get_description();
+  EXPECT_FALSE(before.has_backing());
+  const auto file = *exporting::OutputFile::create_unnamed();
+  exporting::FlacWriter writer(file, 2);
+  ASSERT_TRUE(writer.write_samples(audio::synthesize_voice(9, 200, 0.5F)) && writer.finish_file());
+  api::StoredSong song;
+  song.set_track_hash("hash");
+  bucket_.objects[fmt::format("songs/v1/entries/{}", kSongId)] = song.SerializeAsString();
+  bucket_.objects[fmt::format("songs/v1/tracks/{}", kSongId)] = *file->read_range(0, SIZE_MAX);
+  cluster_.run_for(11s);
+  const api::RenditionDescription after = get_description();
+  EXPECT_TRUE(after.has_backing());
+  EXPECT_NE(after.version(), before.version());
+  EXPECT_EQ(count_keys("songs/v1/indexes/"), 1);
+
+  bucket_.faults.is_down = true;
+  EXPECT_EQ(get(1, "/rendition").status, 503) << "it must not leave out the backing";
+}
+
+}  // namespace
+}  // namespace cuckoo::coordinator

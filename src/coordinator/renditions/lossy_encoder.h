@@ -1,0 +1,37 @@
+#pragma once
+
+#include <string>
+
+#include "coordinator/renditions/stereo.h"
+
+namespace cuckoo::renditions {
+
+struct LossyCodec {
+  int frame_samples;
+  /// How much later than the encoder's input a decoder's output is.
+  int delay_samples;
+  int bitrate;
+  /// Encodes whole frames from a new encoder, and returns a packet for each. The packet with
+  /// `joint_index` must decode correctly after a packet of another encoder.
+  Result<std::vector<std::string>> (*encode_frames)(const Stereo&, int bitrate, int joint_index);
+
+  [[nodiscard]] constexpr int64_t get_packet_count(int64_t sample_count) const {
+    return divide_up(sample_count + delay_samples, frame_samples);
+  }
+};
+
+/// AAC-LC, whose packets only average the bitrate.
+extern const LossyCodec kAacCodec;
+/// The packets of these have one size.
+extern const LossyCodec kMp3Codec;
+extern const LossyCodec kOpusCodec;
+
+/// Returns the packets [first, first + count) of a signal's stream, without encoding the rest.
+Result<std::vector<std::string>> encode_packets(const LossyCodec& codec,
+                                                const StereoReader& read_samples, int64_t first,
+                                                int64_t count);
+
+/// Names the libraries and their versions.
+Result<std::string> describe_lossy_libraries();
+
+}  // namespace cuckoo::renditions

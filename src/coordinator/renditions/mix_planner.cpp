@@ -1,0 +1,184 @@
+#include "coordinator/renditions/mix_planner.h"
+
+#include <numeric>
+
+#include "coordinator/export/mix_settings.h"
+#include "coordinator/export/parallel.h"
+#include "coordinator/export/stem_packets.h"
+#include "coordinator/renditions/automatic_mix.h"
+
+namespace cuckoo::renditions {
+namespace {
+
+constexpr int64_t kSamplesPerMs = kSampleRate / 1000;
+constexpr size_t kExcerptCount = 16;
+/// After a larger correction the limiter and the gates act differently, so it is measured again.
+constexpr double kMaxFinalCorrectionDb = 0.7;
+constexpr int kMaxCorrectionCount = 4;
+
+float convert_gain(float gain_db) {
+  return gain_db > exporting::kSilentGainDb ? to_gain(gain_db) : 0;
+}
+
+MixPlan make_plan(const api::RenditionDescription& description, const TakeScan& scan) {
+  const api::Mix& mix = description.mix();
+  MixPlan plan{.start_samples = mix.trim_start_ms() * kSamplesPerMs,
+               .sample_count = description.duration_ms() * kSamplesPerMs,
+               .fade_in_samples = mix.fade_in_ms() * kSamplesPerMs,
+               .fade_out_samples = mix.fade_out_ms() * kSamplesPerMs,
+               .backing_gain = description.has_backing() ? convert_gain(mix.backing_gain_db()) : 0};
+  for (int index = 0; index < mix.singers_size(); ++index) {
+    const api::SingerMix& singer = mix.singers(index);
+    if (convert_gain(singer.gain_db()) == 0) continue;
+    const float edit_db = singer.gain_db() - description.automatic_mix().singers(index).gain_db();
+    plan.voices.push_back({singer.member_id(), to_gain(singer.gain_db()), to_gain(edit_db),
+                           singer.pan(), singer.offset_ms() * kSamplesPerMs,
+                           scan.stems.at(singer.member_id()).thresholds});
+  }
+  return plan;
+}
+
+/// A block of the rendition, with the power that the scan predicts without the master gain.
+struct EstimatedBlock {
+  int64_t first_sample = 0;
+  double power = 0;
+};
+
+/// Returns the blocks that count in the loudness. It assumes that the sources are uncorrelated,
+/// and leaves out the limiter and whatever is not a phrase.
+std::vector<EstimatedBlock> estimate_blocks(const Rendition& rendition, const TakeScan& scan) {
+  const MixPlan& plan = rendition.plan;
+  const auto get_first_sample = [&](size_t index) {
+    return int64_t{scan.hops[index]} * kHopSamples - plan.start_samples;
+  };
+  std::vector<double> hop_powers(scan.hops.size());
+  for (const VoicePlan& voice : plan.voices) {
+    const std::vector<double>& powers = scan.stems.at(voice.member_id).powers;
+    const int64_t shift = divide_down(voice.offset_samples + kHopSamples / 2, kHopSamples);
+    for (int64_t index = 0; index < std::ssize(powers); ++index) {
+      if (index + shift >= 0 && index + shift < std::ssize(powers) &&
+          powers[index] > voice.thresholds.pitched_power)
+        hop_powers[index + shift] += std::pow(voice.gain, 2) * powers[index];
+    }
+  }
+  const std::optional<Track>& backing = rendition.sources.backing;
+  for (size_t index = 0; index < hop_powers.size(); ++index) {
+    const auto hop = static_cast<int>(scan.hops[index]);
+    if (backing && hop < backing->index.hop_powers_size())
+      hop_powers[index] += std::pow(plan.backing_gain, 2) * backing->index.hop_powers(hop);
+    hop_powers[index] *= std::pow(plan.get_fade_gain(get_first_sample(index) + kHopSamples / 2), 2);
+  }
+  std::vector<size_t> indexes = scan.list_blocks();
+  const int64_t last_first_sample =
+      std::max<int64_t>(plan.sample_count - kBlockHops * kHopSamples, 0);
+  std::erase_if(indexes, [&](size_t index) {
+    return get_first_sample(index) <= -kHopSamples || get_first_sample(index) > last_first_sample;
+  });
+  const std::vector<double> powers = compute_block_powers(indexes, hop_powers);
+  const double gate = compute_gate(powers);
+  std::vector<EstimatedBlock> blocks;
+  for (size_t index = 0; index < indexes.size(); ++index) {
+    if (powers[index] > gate) blocks.push_back({get_first_sample(indexes[index]), powers[index]});
+  }
+  return blocks;
+}
+
+/// Picks blocks at equal steps of their cumulative power, so that each stands for the same share.
+std::vector<EstimatedBlock> select_excerpts(std::span<const EstimatedBlock> blocks,
+                                            double total_power) {
+  std::vector<EstimatedBlock> excerpts;
+  double position = 0.5;
+  for (const EstimatedBlock& block : blocks) {
+    for (position += kExcerptCount * block.power / total_power; position >= 1; position -= 1)
+      excerpts.push_back(block);
+  }
+  return excerpts;
+}
+
+/// Renders the excerpts, and returns the mean ratio of their powers to the estimated ones.
+Result<double> measure_power_ratio(const MixSources& sources, const MixPlan& plan,
+                                   std::span<const EstimatedBlock> excerpts,
+                                   unsigned thread_count) {
+  std::vector<double> ratios(excerpts.size());
+  const auto measure_excerpt = [&](size_t index) -> Status {
+    // The first frame only settles the meter's filter.
+    const Result<Stereo> samples =
+        mix_range(sources, plan, excerpts[index].first_sample - kFrameSamples,
+                  kFrameSamples + kBlockHops * kHopSamples);
+    if (!samples) return samples.error();
+    LoudnessMeter meter;
+    meter.add_samples(samples->interleave_channels());
+    ratios[index] = meter.get_power(kBlockHops) / excerpts[index].power;
+    return {};
+  };
+  const Status status = exporting::run_in_parallel(excerpts.size(), thread_count, measure_excerpt);
+  if (!status) return status.error();
+  return std::accumulate(ratios.begin(), ratios.end(), 0.0) / static_cast<double>(ratios.size());
+}
+
+/// Sets the master gain. It stays 1 if there is neither a voice nor a backing.
+Status normalize_loudness(const TakeScan& scan, Rendition& rendition) {
+  const std::vector<EstimatedBlock> blocks = estimate_blocks(rendition, scan);
+  if (blocks.empty()) return {};
+  double total_power = 0;
+  for (const EstimatedBlock& block : blocks) total_power += block.power;
+  const double estimated_power = total_power / static_cast<double>(blocks.size());
+  MixPlan& plan = rendition.plan;
+  plan.master_gain = to_gain(kTargetLufs - to_lufs(estimated_power));
+
+  const MixSources scanned_sources{[&](MemberId member_id, uint32_t first, uint32_t end) {
+                                     return scan.get_packets(member_id, {first, end});
+                                   },
+                                   rendition.sources.backing};
+  const std::vector<EstimatedBlock> excerpts = select_excerpts(blocks, total_power);
+  double previous_error_db = 0;
+  double correction_db = 0;
+  for (int count = 0; count < kMaxCorrectionCount; ++count) {
+    const Result<double> ratio =
+        measure_power_ratio(scanned_sources, plan, excerpts, rendition.sources.thread_count);
+    if (!ratio) return ratio.error();
+    const double error_db = kTargetLufs - to_lufs(*ratio * estimated_power);
+    // The limiter takes back a part of each rise.
+    const double slope =
+        count == 0 ? 1 : std::clamp((previous_error_db - error_db) / correction_db, 0.4, 1.0);
+    previous_error_db = error_db;
+    // Sources that cancel each other are not raised without a bound.
+    correction_db = std::min(error_db / slope, 6.0);
+    plan.master_gain *= to_gain(correction_db);
+    if (std::abs(correction_db) < kMaxFinalCorrectionDb) break;
+  }
+  return {};
+}
+
+}  // namespace
+
+Result<Rendition> plan_rendition(exporting::Take take, const api::Mix& saved_mix,
+                                 std::optional<Track> backing) {
+  for (const api::SingerMix& singer : saved_mix.singers()) {
+    for (const api::PassChoice& choice : singer.passes())
+      take.passes.chosen.push_back(exporting::to_pass(singer.member_id(), choice));
+  }
+  const uint32_t frame_count = exporting::get_frame_count(take.description, take.passes.stored);
+  api::Mix whole_take;
+  whole_take.set_trim_end_ms(frame_count * kFrameMs);
+  const api::Mix saved_trim = apply_saved_mix(whole_take, saved_mix, frame_count);
+  const Result<TakeScan> scan =
+      scan_take(take, {saved_trim.trim_start_ms() / kFrameMs, saved_trim.trim_end_ms() / kFrameMs},
+                backing ? backing->index.sample_count() / kFrameSamples : 0);
+  if (!scan) return scan.error();
+
+  Rendition rendition;
+  api::RenditionDescription& description = rendition.description;
+  *description.mutable_automatic_mix() =
+      make_automatic_mix(take, *scan, backing ? &backing->index : nullptr);
+  *description.mutable_mix() = apply_saved_mix(description.automatic_mix(), saved_mix, frame_count);
+  description.set_duration_ms(description.mix().trim_end_ms() - description.mix().trim_start_ms());
+  description.set_has_backing(backing.has_value());
+  rendition.plan = make_plan(description, *scan);
+  rendition.sources = {.backing = std::move(backing), .thread_count = take.thread_count};
+  rendition.sources.read_packets = std::bind_front(exporting::read_stem_packets, std::move(take));
+  if (Status status = normalize_loudness(*scan, rendition); !status) return status.error();
+  return rendition;
+}
+
+}  // namespace cuckoo::renditions
