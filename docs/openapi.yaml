@@ -902,6 +902,8 @@ components:
         required_action: {type: string, description: Names the command without which etcd is not used.}
         unreachable_room_count: {type: integer, description: Rooms whose primary does not answer.}
         refusal_reason: {type: string, description: Not empty while a room of 8 seats is refused.}
+        covered_loss: {$ref: "#/components/schemas/MixerLoss", description: The least among the mixers that are up.}
+        shared_rack_group_count: {type: integer, description: Placement groups with two replicas in one rack.}
         is_stale: {type: boolean, description: The coordinator cannot reach etcd.}
     Node:
       type: object
@@ -927,7 +929,8 @@ components:
     MixerLoad:
       type: object
       required: [seat_capacity, reserved_seats, room_count, member_count, standby_room_count,
-                 takeover_count, refusal_reason, thread_count, thread_seat_limit, max_room_seats]
+                 takeover_count, refusal_reason, thread_count, thread_seat_limit, max_room_seats,
+                 failover_reserve, covered_loss]
       properties:
         seat_capacity: {type: integer, description: Excludes the failover reserve.}
         reserved_seats: {type: integer}
@@ -938,7 +941,13 @@ components:
         refusal_reason: {type: string, description: Not empty while admission is closed.}
         thread_count: {type: integer}
         thread_seat_limit: {type: integer}
+        failover_reserve: {$ref: "#/components/schemas/MixerLoss", description: The mixer's setting.}
+        covered_loss: {$ref: "#/components/schemas/MixerLoss", description: What its free seats cover now.}
         max_room_seats: {type: integer, description: "The most seats that a new room can take now, up to 56."}
+    MixerLoss:
+      type: string
+      enum: [none, one_mixer, two_mixers, rack]
+      description: A failure of mixers after which the others stay within their seat limits.
     StoreUsage:
       type: object
       required: [group_count, free_bytes, capacity_bytes, incomplete_take_count]
@@ -1136,6 +1145,9 @@ components:
         has_unseen_members:
           type: boolean
           description: The primary has connected members and cannot reach a standby.
+        needs_full_standby:
+          type: boolean
+          description: The primary has lost the stores, and all its peers are at their seat limits.
     MixerEndpoint:
       type: object
       required: [id, node_id, media_addresses]

@@ -27,9 +27,10 @@ struct NodeRef {
   [[nodiscard]] std::string get_id() const {
     return get_role_name(role) + "-" + std::to_string(index);
   }
-  /// Consecutive mixers share a rack. Store N and coordinator N are in rack N.
+  /// Consecutive mixers share a rack, and so do stores. Coordinator N is in rack N.
   [[nodiscard]] std::string get_rack(const workload::ClusterSpec& spec) const {
-    return "rack-" + std::to_string(role == Role::kMixer ? index / spec.mixers_per_rack : index);
+    const std::array<size_t, 4> rack_sizes{spec.mixers_per_rack, spec.stores_per_rack, 1, 1};
+    return "rack-" + std::to_string(index / rack_sizes.at(static_cast<size_t>(role)));
   }
   auto operator<=>(const NodeRef&) const = default;
 };

@@ -13,6 +13,8 @@ constexpr Duration kServerRequestTimeout = 7s;
 constexpr Duration kWatchCheckInterval = 500ms;
 /// Below Network::kRetransmissionLimit, so that a watch breaks before it can skip an event.
 constexpr Duration kWatchTimeout = 3s;
+size_t count_bytes(const auto& entry) { return entry.key.size() + entry.value.size(); }
+
 }  // namespace
 
 Etcd::Etcd(Network& network, size_t member_count)
@@ -138,6 +140,8 @@ void Etcd::notify_watches() {
     auto events = key_space_.get_changes(watch->prefix, watch->sent_revision);
     watch->sent_revision = key_space_.get_revision();
     if (events && events->empty() && !is_start) continue;
+    for (size_t index = 0; events && index < events->size(); ++index)
+      network_.get_call_byte_count(*watch->client) += count_bytes((*events)[index].entry);
     network_.send_message(*watch->member, *watch->client, [weak, events = std::move(events)] {
       const auto receiver = weak.lock();
       if (!receiver || receiver->end.get_future().is_ready()) return;
@@ -213,15 +217,28 @@ Future<Result<EtcdClient::MemberStatus>> EtcdClient::read_member_status() {
 
 Future<Result<cluster::KeyValue>> EtcdClient::get(std::string key) {
   return send_request<cluster::KeyValue>(
-      false, [key = std::move(key)](KeySpace& keys, Time) { return keys.get_entry(key); });
+      false, [key = std::move(key), &byte_count = etcd_.network_.get_call_byte_count(process_)](
+                 KeySpace& keys, Time) {
+        Result<cluster::KeyValue> entry = keys.get_entry(key);
+        if (entry) byte_count += count_bytes(*entry);
+        return entry;
+      });
 }
 
 Future<Result<cluster::RangePage>> EtcdClient::get_range(cluster::RangeRequest request) {
   return send_request<cluster::RangePage>(
-      false, [range = std::move(request)](KeySpace& keys, Time) { return keys.get_range(range); });
+      false, [range = std::move(request),
+              &byte_count = etcd_.network_.get_call_byte_count(process_)](KeySpace& keys, Time) {
+        Result<cluster::RangePage> page = keys.get_range(range);
+        if (!page) return page;
+        for (const cluster::KeyValue& entry : page->entries) byte_count += count_bytes(entry);
+        return page;
+      });
 }
 
 Future<Result<cluster::Revision>> EtcdClient::commit(cluster::Transaction transaction) {
+  for (const cluster::Transaction::Put& put : transaction.puts)
+    etcd_.network_.get_call_byte_count(process_) += count_bytes(put);
   return send_request<cluster::Revision>(
       true, [write = std::move(transaction)](KeySpace& keys, Time) { return keys.commit(write); });
 }

@@ -41,6 +41,7 @@ std::map<std::string, Network::Traffic> Network::count_traffic() const {
     traffic.sent_message_count += connection.sent_count;
     ++traffic.peer_count;
   }
+  for (const auto& [host, byte_count] : call_byte_counts_) hosts[host].call_byte_count = byte_count;
   return hosts;
 }
 
@@ -161,8 +162,21 @@ Transport::Reply SimulatedTransport::call_method(const std::string& address,
   const auto listener = network_.listeners_[address];
   return network_.call<std::string>(
       process_, listener.first, timeout,
-      [server = listener.second, method, request = std::move(request)]() mutable {
-        return server->dispatch_request(method, std::move(request));
+      [server = listener.second, method, request = std::move(request),
+       &client_byte_count = call_byte_count_]() mutable {
+        const auto add_bytes = [&client_byte_count,
+                                &server_byte_count = server->call_byte_count_](size_t size) {
+          client_byte_count += size;
+          server_byte_count += size;
+        };
+        add_bytes(request.size());
+        const Promise<Result<std::string>> reply;
+        server->dispatch_request(method, std::move(request))
+            .then([add_bytes, reply](Result<std::string> response) {
+              if (response) add_bytes(response->size());
+              reply.resolve(std::move(response));
+            });
+        return reply.get_future();
       });
 }
 

@@ -24,6 +24,8 @@ class Network {
   struct Traffic {
     uint64_t sent_datagram_count = 0;
     uint64_t sent_message_count = 0;
+    /// Sent and received: the bodies of calls between nodes, and etcd's keys and values.
+    uint64_t call_byte_count = 0;
     /// The processes to which a message was ever sent.
     size_t peer_count = 0;
   };
@@ -36,6 +38,10 @@ class Network {
   explicit Network(World& world) : world_(world) {}
   /// By host, since the start. Datagrams of closed sockets are left out.
   [[nodiscard]] std::map<std::string, Traffic> count_traffic() const;
+  /// The counter behind Traffic::call_byte_count, which lives as long as the network.
+  uint64_t& get_call_byte_count(const Process& process) {
+    return call_byte_counts_[process.get_host()];
+  }
   World& get_world() { return world_; }
 
   /// Blocks traffic between the two sets of hosts or, if `is_one_way`, only towards `destinations`.
@@ -122,6 +128,8 @@ class Network {
   /// By source and destination host. The stalls of a whole host have its name twice.
   std::map<std::pair<std::string, std::string>, Stall> stalls_;
   std::vector<SocketSlot> sockets_;
+  /// By host.
+  std::map<std::string, uint64_t> call_byte_counts_;
   DatagramPool datagrams_;
   std::map<std::string, std::pair<Process*, SimulatedTransport*>> listeners_;
 };
@@ -169,6 +177,7 @@ class SimulatedTransport final : public Transport {
 
   Network& network_;
   Process& process_;
+  uint64_t& call_byte_count_ = network_.get_call_byte_count(process_);
   std::map<std::string, Handler> handlers_;
 };
 

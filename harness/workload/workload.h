@@ -42,6 +42,7 @@ struct ClusterSpec {
   /// Only a cluster of real processes depends on it.
   PacketIo packet_io = PacketIo::kSocket;
   size_t mixers_per_rack = 1;
+  size_t stores_per_rack = 1;
   size_t stores = 3;
   size_t coordinators = 3;
   /// Empty or 0: the mixer's own default.

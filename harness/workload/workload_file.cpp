@@ -60,6 +60,7 @@ void read_cluster(TableReader& reader, ClusterSpec& cluster) {
   if (cluster.mixers >= 30) cluster.mixers_per_rack = 5;
   reader.read_count("mixers_per_rack", cluster.mixers_per_rack, 1, kMaxNodeCount);
   reader.read_count("stores", cluster.stores, 3, kMaxNodeCount);
+  reader.read_count("stores_per_rack", cluster.stores_per_rack, 1, kMaxNodeCount);
   reader.read_count("coordinators", cluster.coordinators, 1, kMaxNodeCount);
   reader.read_count("thread_seat_limit", cluster.thread_seat_limit, 0, 60'000);
   reader.read_text("engine", cluster.engine);

@@ -30,7 +30,8 @@ class MixerNode final : public Mixer {
         // first period needs none: only confirmed nodes pass on an existing room.
         confirmation_(
             environment, [this] { return take_writer_->confirm_etcd(environment_.random()); }, 0),
-        peers_(environment, directory, options_.threads.size() * options_.thread_seat_limit),
+        peers_(environment, directory, options_.threads.size() * options_.thread_seat_limit,
+               options_.failover_reserve),
         planner_(peers_, environment.random, options_.threads.size(),
                  static_cast<int>(options_.thread_seat_limit)),
         context_{
@@ -155,13 +156,17 @@ class MixerNode final : public Mixer {
   }
 
   /// A room may have been placed again meanwhile, and its members stay as long as this mixer is
-  /// healthy. Reads one record at a time, because all mixers do this after an outage of etcd.
+  /// healthy. A new placement also deletes the registration of a mixer that has not lost etcd.
+  /// Reads one record at a time, because all mixers do this after an outage of etcd.
   Detached check_rooms_after_disconnection() {
     const cluster::NodeDirectory& directory = context_.directory;
+    std::optional<cluster::Revision> registration;
     for (bool is_due = false;;) {
       const Duration lease_age = directory.get_lease_age();
       co_await environment_.scheduler.sleep_for(kMaintenanceInterval);
       is_due |= !directory.is_connected() || directory.get_lease_age() < lease_age;
+      const auto revision = directory.find_registration_revision(directory.get_self().id());
+      is_due |= std::exchange(registration, revision) != revision;
       if (!is_due || !directory.is_connected()) continue;
       const RoomTable::RoomMap rooms = rooms_.get_rooms();
       is_due = false;
@@ -303,6 +308,8 @@ class MixerNode final : public Mixer {
     int max_room_seats = protocol::kMaxSeatPrice;
     while (max_room_seats > 0 && !planner_.choose_thread(max_room_seats)) --max_room_seats;
     load.set_max_room_seats(max_room_seats);
+    load.set_failover_reserve(options_.failover_reserve);
+    load.set_covered_loss(planner_.find_covered_loss());
     load.set_thread_count(threads_.size());
     load.set_thread_seat_limit(options_.thread_seat_limit);
     return load;
@@ -320,6 +327,7 @@ class MixerNode final : public Mixer {
     status.set_seat_limit(peers_.get_seat_limit());
     status.set_load_share(peers_.compute_load_share());
     status.set_is_draining(context_.is_draining);
+    status.set_lacks_stores(!context_.take_writer.get_refusal_reason().empty());
     for (const ThreadHandle& thread : threads_) {
       if (thread.is_hung()) continue;
       pb::PeerStatus::Thread& entry = *status.add_threads();

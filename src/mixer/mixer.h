@@ -10,6 +10,7 @@
 #include "cluster/node_directory.h"
 #include "mixer/engine/mix_engine.h"
 #include "protocol/crypto.h"
+#include "protocol/mixer_rpc.pb.h"
 #include "protocol/room_state.h"
 #include "store/client/take_writer.h"
 
@@ -61,6 +62,8 @@ struct MixerOptions {
   std::function<Duration()> read_cpu_time;
   /// Seats that one mix thread can serve on time, failover reserve included.
   uint32_t thread_seat_limit = 0;
+  /// The loss for which seats are kept free.
+  pb::MixerLoss failover_reserve = pb::MIXER_LOSS_RACK;
   /// The part of a core in which a thread serves that many.
   double core_share = 1;
   /// Builds each thread's engine, given its channel capacity.

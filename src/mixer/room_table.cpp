@@ -146,10 +146,13 @@ Future<Result<pb::RoomState>> RoomTable::recover_room(pb::RecoverRoomRequest req
   (*room)->await_member_leases();
   if (clock->interrupts_song) (*room)->interrupt_song();
   if (defers_seats) (*room)->defer_seats();
+  cluster::Transaction deregistration;
+  for (const std::string& node_id : request.silent_node_ids())
+    deregistration.deletes.push_back(cluster::kNodePrefix + node_id);
   auto start = (*room)->start_as_primary(
       protocol::make_next_epoch(state.placement().epoch(),
                                 threads_[*thread_index].get_endpoint().id(), kRecoveryEpochStep),
-      entry->revision);
+      entry->revision, std::move(deregistration));
   co_return co_await start;
 }
 

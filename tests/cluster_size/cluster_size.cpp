@@ -13,9 +13,10 @@ std::string get_mixer_id(size_t index) { return load::NodeRef{load::Role::kMixer
 
 class UnequalCluster {
  public:
-  explicit UnequalCluster(size_t mixer_count)
+  UnequalCluster(size_t mixer_count, size_t store_count)
       : mixer_count_(mixer_count),
-        cluster_(simulation_, {.mixers = mixer_count, .mixers_per_rack = 5}, false,
+        cluster_(simulation_, {.mixers = mixer_count, .mixers_per_rack = 5, .stores = store_count},
+                 false,
                  {.adjust_mixer =
                       [this](Scheduler&, mixer::MixerOptions& options) {
                         options.thread_seat_limit = 120U << backend_.random.draw_index(3);
@@ -56,9 +57,15 @@ class UnequalCluster {
       return static_cast<double>(after.at(host).*count - before.at(host).*count) /
              to_seconds(kCountingPeriod);
     };
-    usage.coordinator_messages_per_second =
-        compute_rate("coordinator-0", &Traffic::sent_message_count);
-    usage.store_messages_per_second = compute_rate("store-0", &Traffic::sent_message_count);
+    for (const auto& [host, traffic] : before) {
+      for (size_t index = 0; index < usage.roles.size(); ++index) {
+        if (!host.starts_with(load::get_role_name(static_cast<load::Role>(index)) + "-")) continue;
+        RoleUsage& role = usage.roles[index];
+        role = {
+            std::max(role.messages_per_second, compute_rate(host, &Traffic::sent_message_count)),
+            std::max(role.bytes_per_second, compute_rate(host, &Traffic::call_byte_count))};
+      }
+    }
     for (size_t index = 0; index < mixer_count_; ++index) {
       const std::string host = get_mixer_id(index);
       const pb::MixerLoad load = read_load(index);
@@ -67,7 +74,6 @@ class UnequalCluster {
       mixer.seat_capacity = load.seat_capacity();
       mixer.utilization = load.reserved_seats() / mixer.seat_capacity;
       mixer.heartbeats_per_second = compute_rate(host, &Traffic::sent_datagram_count);
-      mixer.messages_per_second = compute_rate(host, &Traffic::sent_message_count);
       // Without `backend_`.
       mixer.connected_node_count = static_cast<double>(after.at(host).peer_count - 1);
       mixer.watch_count = static_cast<double>(simulation_.etcd.count_watches(host));
@@ -89,8 +95,8 @@ class UnequalCluster {
 
 }  // namespace
 
-ClusterUsage measure_cluster_usage(size_t mixer_count, double load_fraction) {
-  UnequalCluster cluster(mixer_count);
+ClusterUsage measure_cluster_usage(size_t mixer_count, size_t store_count, double load_fraction) {
+  UnequalCluster cluster(mixer_count, store_count);
   ClusterUsage usage;
   cluster.create_rooms(load_fraction, usage);
   cluster.count_traffic(usage);

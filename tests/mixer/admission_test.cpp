@@ -393,7 +393,7 @@ TEST(Admission, RoomLeavesAPrimaryWithoutStoresAlthoughItsStandbysAreFull) {
     EXPECT_LE(get_reserved_seats(cluster, index), MixerCluster::kThreadSeatLimit) << index;
 }
 
-TEST(Admission, EveryPeerIsFull) {
+TEST(Admission, RoomLeavesAPrimaryWithoutStoresAlthoughEveryPeerIsFull) {
   MixerCluster cluster(3);
   ASSERT_TRUE(cluster.create_room(1, 2));
   cluster.run_for(2s);
@@ -401,8 +401,11 @@ TEST(Admission, EveryPeerIsFull) {
   for (const int index : {1, 2}) fill_reserve(cluster, cluster.mixers[index], room_id);
   cluster.mixers[0].reaches_stores = false;
   cluster.run_for(8s);
-  const MixerHost* primary = &cluster.get_placed_mixer(1, 0);
-  EXPECT_KNOWN_ISSUE("MISS-60", EXPECT_NE(primary, &cluster.mixers[0]));
+  EXPECT_NE(&cluster.get_placed_mixer(1, 0), &cluster.mixers[0]);
+  // The full mixer does not hand the room back.
+  const uint64_t epoch = cluster.read_record(1).state().placement().epoch();
+  cluster.run_for(20s);
+  EXPECT_EQ(cluster.read_record(1).state().placement().epoch(), epoch);
 }
 
 TEST(Admission, DrainOfTheOnlyOtherRackMovesTheStandbysToThePrimarysRack) {
@@ -447,7 +450,7 @@ TEST(Admission, StandbysLeaveTheRackOfANewPrimary) {
   EXPECT_EQ(cluster.read_record(1).state().sequence(), state.sequence());
 }
 
-TEST(Admission, MixersReturnToTheirSeatLimitsAfterARackIsLostBeforeRebalancing) {
+TEST(Admission, MixersStayWithinTheirSeatLimitsIfARackIsLostBeforeRebalancing) {
   constexpr uint32_t kSeatLimitFactor = 6;
   MixerCluster cluster(0);
   const auto start_mixer = [&] {
@@ -468,19 +471,108 @@ TEST(Admission, MixersReturnToTheirSeatLimitsAfterARackIsLostBeforeRebalancing) 
     cluster.run_for(2s);
   }
   for (const size_t index : {6, 7, 8}) cluster.mixers[index].node.process.kill();
-  uint32_t max_seats = 0;
   uint32_t peak_seats = 0;
   for (Duration time{}; time < 12s; time += 1s) {
     cluster.run_for(1s);
-    max_seats = 0;
     for (const size_t index : {9, 10, 11})
-      max_seats = std::max(max_seats, get_reserved_seats(cluster, index));
-    peak_seats = std::max(peak_seats, max_seats);
+      peak_seats = std::max(peak_seats, get_reserved_seats(cluster, index));
   }
   constexpr uint32_t kAllowedSeats = kSeatLimitFactor * MixerCluster::kThreadSeatLimit + 4;
-  EXPECT_LE(max_seats, kAllowedSeats);
-  // The takeovers themselves exceed the limit.
-  EXPECT_KNOWN_ISSUE("MISS-3", EXPECT_LE(peak_seats, kAllowedSeats));
+  EXPECT_LE(peak_seats, kAllowedSeats);
+}
+
+TEST(Admission, PrimaryWithEtcdGivesUpARoomThatWasPlacedAgainForItsSilence) {
+  MixerCluster cluster(6);
+  ASSERT_TRUE(cluster.create_room(1, 2));
+  cluster.add_singer(1, "first");
+  cluster.run_for(2s);
+  pb::RecoverRoomRequest request = cluster.make_recovery_request(1);
+  const pb::Placement placement = cluster.read_record(1).state().placement();
+  for (const pb::MixerEndpoint& endpoint : placement.mixers())
+    request.add_silent_node_ids(endpoint.node_id());
+  simulator::Network::HostSet former_hosts;
+  simulator::Network::HostSet other_hosts;
+  size_t successor_index = 0;
+  for (size_t index = 0; index < cluster.mixers.size(); ++index) {
+    const std::string& host = cluster.mixers[index].node.process.get_host();
+    const bool is_former = std::ranges::count(request.silent_node_ids(), host) > 0;
+    (is_former ? former_hosts : other_hosts).insert(host);
+    if (!is_former) successor_index = index;
+  }
+  cluster.simulation.network.add_partition(former_hosts, other_hosts);
+  ASSERT_TRUE(call_mixer<pb::RoomState>(cluster, successor_index, request));
+  cluster.run_for(1s);
+  EXPECT_EQ(get_reserved_seats(cluster, 0), 0);
+  EXPECT_TRUE(cluster.mixers[0].directory.find_registration_revision("mixer-0"));
+}
+
+/// Three racks of three mixers. Mixer N is in rack N / 3.
+class ReserveTest : public testing::Test {
+ protected:
+  static constexpr uint32_t kSeatLimit = MixerCluster::kThreadSeatLimit;
+
+  void start_mixers(size_t count) {
+    for (size_t index = 0; index < count; ++index) {
+      cluster.mixers.emplace_back(cluster, "mixer-" + std::to_string(index), 1,
+                                  "rack-" + std::to_string(index / 3));
+    }
+    cluster.run_for(4s);
+  }
+
+  void kill_first_rack() {
+    for (const size_t index : {0, 1, 2}) cluster.mixers[index].node.process.kill();
+  }
+
+  void expect_reserve(pb::MixerLoss covered_loss, uint32_t seat_capacity) {
+    const auto load = call_mixer<pb::MixerLoad>(cluster, 8, pb::MixerLoadRequest());
+    EXPECT_EQ(load->covered_loss(), covered_loss);
+    EXPECT_EQ(load->seat_capacity(), seat_capacity);
+  }
+
+  MixerCluster cluster{0};
+};
+
+TEST_F(ReserveTest, LossOfARackSpendsTheReserveUntilTheRackReturns) {
+  start_mixers(9);
+  expect_reserve(pb::MIXER_LOSS_RACK, kSeatLimit * 2 / 3);
+  ASSERT_TRUE(cluster.create_room(1, 2, 8));
+  ASSERT_TRUE(cluster.create_room(2, 2, 3));
+  cluster.run_for(4s);
+  kill_first_rack();
+  cluster.run_for(5s);
+  for (int round = 0; round < 30; ++round) {
+    expect_reserve(pb::MIXER_LOSS_ONE_MIXER, kSeatLimit * 3 / 4);
+    cluster.run_for(1s);
+  }
+  start_mixers(3);
+  expect_reserve(pb::MIXER_LOSS_RACK, kSeatLimit * 2 / 3);
+}
+
+TEST_F(ReserveTest, RetiredRackNoLongerSpendsTheReserve) {
+  start_mixers(9);
+  kill_first_rack();
+  cluster.run_for(10s);
+  cluster::Transaction retirement;
+  for (const char* node_id : {"mixer-0", "mixer-1", "mixer-2"})
+    retirement.deletes.push_back(cluster::kRosterPrefix + node_id);
+  ASSERT_TRUE(
+      cluster.simulation.world.wait_for(cluster.get_backend().key_value_store.commit(retirement)));
+  cluster.run_for(20s);
+  expect_reserve(pb::MIXER_LOSS_RACK, kSeatLimit / 2);
+}
+
+TEST_F(ReserveTest, SettingForOneMixerFreesTheOtherSeats) {
+  cluster.failover_reserve = pb::MIXER_LOSS_ONE_MIXER;
+  start_mixers(9);
+  // Six peers each grant a sixth of 31 seats, rounded.
+  expect_reserve(pb::MIXER_LOSS_ONE_MIXER, 30);
+}
+
+TEST_F(ReserveTest, MixerAboveItsCapacityReportsTheSmallerLossThatItCovers) {
+  start_mixers(9);
+  RoomId room_id = 1;
+  fill_reserve(cluster, cluster.mixers[8], room_id);
+  expect_reserve(pb::MIXER_LOSS_NONE, kSeatLimit * 2 / 3);
 }
 
 /// One mixer with a seat limit of 360, whose seats are priced at 44 us.

@@ -70,7 +70,9 @@ class FakeTakeWriter final : public store::TakeWriter {
     co_return Status();
   }
   [[nodiscard]] bool is_writable(RoomId /*room_id*/) const override { return host_.reaches_stores; }
-  [[nodiscard]] std::string get_refusal_reason() const override { return {}; }
+  [[nodiscard]] std::string get_refusal_reason() const override {
+    return host_.reaches_stores ? "" : "too few stores accept writes";
+  }
   void collect_metrics(Metrics& /*metrics*/) const override {}
 
  private:
@@ -101,6 +103,7 @@ MixerHost::MixerHost(MixerCluster& cluster, const std::string& node_id, uint32_t
       .cluster_secret = {1},
       .threads = {{this, {socket.get_address()}}},
       .thread_seat_limit = MixerCluster::kThreadSeatLimit * seat_limit_factor};
+  options.failover_reserve = cluster.failover_reserve;
   options.count_tunnel_datagrams = [this] { return tunnel_datagram_count; };
   options.count_browser_datagrams = [this] { return browser_datagram_count; };
   options.read_cpu_time = [this] { return control_cpu_time; };

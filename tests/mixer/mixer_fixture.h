@@ -115,6 +115,9 @@ class MixerCluster {
   explicit MixerCluster(size_t mixer_count = 4, simulator::Simulation* store_simulation = nullptr);
   ~MixerCluster() { simulation.world.kill_all(); }
 
+  /// For the mixers that start from now on.
+  pb::MixerLoss failover_reserve = pb::MIXER_LOSS_RACK;
+
   [[nodiscard]] bool has_stores() const { return own_simulation_ == nullptr; }
   simulator::Node& get_backend() { return backend_; }
   void run_for(Duration duration) { simulation.world.run_for(duration); }

@@ -45,6 +45,11 @@ void print_cluster_status(const api::ClusterStatus& status) {
     return;
   }
   if (status.is_stale()) fmt::print("not up to date: the coordinator cannot reach etcd\n");
+  fmt::print("loss that the mixers' reserve covers: {}\n", api::format_enum(status.covered_loss()));
+  if (status.shared_rack_group_count() != 0) {
+    fmt::print("placement groups with two replicas in one rack: {}\n",
+               status.shared_rack_group_count());
+  }
   if (status.unreachable_room_count() != 0)
     fmt::print("rooms whose mixer does not answer: {}\n", status.unreachable_room_count());
   if (!status.refusal_reason().empty())

@@ -49,6 +49,8 @@ std::vector<Setting> bind_role_settings(NodeConfig& config) {
         {"engine", &config.engine, "Mix engine. Default: the fastest"},
         {"thread_seat_limit", &config.thread_seat_limit,
          "Seats per mix thread, failover reserve included. 0: measured at start-up"},
+        {"failover_reserve", &config.failover_reserve,
+         "The loss that free seats are kept for: rack (the default), two_mixers or one_mixer"},
         {"delay_rule", &config.delay_rule, "cost (the default) or fixed"},
         {"fixed_margin_ms", &config.fixed_margin_ms, "Margin of the fixed rule. 0: its default"},
         {"late_frame_cost_ms", &config.late_frame_cost_ms,

@@ -37,6 +37,7 @@ struct NodeConfig {
   uint32_t threads = 0;
   std::string engine;
   uint32_t thread_seat_limit = 0;
+  std::string failover_reserve;
   std::string delay_rule;
   uint32_t fixed_margin_ms = 0;
   uint32_t late_frame_cost_ms = 0;

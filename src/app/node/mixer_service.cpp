@@ -20,6 +20,7 @@
 #include "platform/server/mix_thread.h"
 #include "platform/server/scheduling.h"
 #include "platform/server/transport_thread.h"
+#include "protocol/api/json.h"
 
 namespace cuckoo::node {
 namespace {
@@ -118,6 +119,17 @@ Result<mixer::MixerOptions> choose_mixing_options(const config::NodeConfig& conf
   options.create_engine = [engine](size_t capacity) {
     return create_mix_engine(*engine, capacity);
   };
+  if (!config.failover_reserve.empty()) {
+    const std::array losses{pb::MIXER_LOSS_RACK, pb::MIXER_LOSS_TWO_MIXERS,
+                            pb::MIXER_LOSS_ONE_MIXER};
+    const auto* loss =
+        std::ranges::find(losses, config.failover_reserve, api::format_enum<pb::MixerLoss>);
+    if (loss == losses.end()) {
+      return make_setting_error("failover_reserve", "must be rack, two_mixers or one_mixer, not " +
+                                                        quote_text(config.failover_reserve));
+    }
+    options.failover_reserve = *loss;
+  }
   if (!config.delay_rule.empty()) {
     const auto rule = song_clock::parse_delay_rule(config.delay_rule);
     if (!rule)

@@ -144,6 +144,13 @@ bool MediaChannel::is_primary_isolated(Time now) const {
          (silent_count > 0 && has_primary_lost_etcd(now));
 }
 
+Time MediaChannel::get_last_received() const {
+  Time last_received = Time::min();
+  for (const MixerLink& link : links_)
+    last_received = std::max(last_received, link.get_last_received());
+  return last_received;
+}
+
 bool MediaChannel::is_rejoin_requested(Time now) const {
   // A standby that has etcd takes the room over instead.
   return get_primary_status().has_lost_etcd && get_primary_status().may_be_replaced &&

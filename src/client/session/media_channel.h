@@ -47,6 +47,8 @@ class MediaChannel {
   [[nodiscard]] const FrameOutbox& get_outbox() const { return outbox_; }
   /// When a primary last acknowledged a new packet, a standby sent a mix, or the links were opened.
   [[nodiscard]] Time get_last_acknowledged() const { return last_acknowledged_; }
+  /// When any mixer last sent a packet, or its link was opened.
+  [[nodiscard]] Time get_last_received() const;
   /// No later frame has a lower stamp.
   [[nodiscard]] Stamp get_min_capture_stamp() const { return min_capture_stamp_; }
   /// True if the primary is unhealthy and no standby answers, so the room may have moved unheard.

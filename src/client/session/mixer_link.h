@@ -76,6 +76,7 @@ class MixerLink {
   [[nodiscard]] Time get_last_sent() const { return last_sent_; }
   /// True if the mixer has sent nothing for so long that it may have dropped the session.
   [[nodiscard]] bool is_silent(Time now) const;
+  [[nodiscard]] Time get_last_received() const { return last_received_; }
   /// When the newest acknowledged packet was sent.
   [[nodiscard]] Time get_acknowledged_send_time() const { return acknowledged_send_time_; }
   void list_working_set(WorkingSet& working_set, bool is_streaming) const {

@@ -14,6 +14,10 @@ namespace {
 
 /// Without a primary, or behind on events, for this long, the session asks a coordinator.
 constexpr Duration kRejoinTimeout = 1s;
+/// The same while no mixer answers at all, so that no failover can be in progress.
+constexpr Duration kLostMixersTimeout = 600ms;
+/// Spreads the joins of such members, and leaves time for four round trips within 2 s.
+constexpr Duration kLostMixersJoinBackoff = 100ms;
 constexpr Duration kMinJoinBackoff = 250ms;
 constexpr Duration kMaxJoinBackoff = 2s;
 /// Applies while the mixers lack only etcd, because in its outage every client of the cluster asks.
@@ -152,7 +156,7 @@ class RoomSession final : public Session, public std::enable_shared_from_this<Ro
   Detached join_room() {
     const std::weak_ptr<RoomSession> session = weak_from_this();
     is_joining_ = true;
-    for (Duration backoff = has_joined() ? kRejoinTimeout / 2 : Duration(); !has_ended_;
+    for (Duration backoff = get_first_join_backoff(); !has_ended_;
          backoff = std::clamp(backoff * 2, kMinJoinBackoff, get_max_join_backoff())) {
       backoff_end_ = {};
       scheduler_.schedule_after(
@@ -240,8 +244,19 @@ class RoomSession final : public Session, public std::enable_shared_from_this<Ro
     return !has_sent_leave_ && (has_lost_room() || media_.has_primary_lost_etcd(scheduler_.now()));
   }
 
+  [[nodiscard]] bool hears_no_mixer() const {
+    return has_joined() && get_primary_silence() > kLostMixersTimeout &&
+           media_.get_last_received() < scheduler_.now() - kLostMixersTimeout;
+  }
+
+  [[nodiscard]] Duration get_first_join_backoff() const {
+    if (!has_joined()) return {};
+    return hears_no_mixer() ? kLostMixersJoinBackoff : kRejoinTimeout / 2;
+  }
+
   [[nodiscard]] bool has_lost_room() const {
-    return get_primary_silence() > kRejoinTimeout || media_.is_primary_isolated(scheduler_.now()) ||
+    return get_primary_silence() > kRejoinTimeout || hears_no_mixer() ||
+           media_.is_primary_isolated(scheduler_.now()) ||
            media_.get_newest_sequence() > state_.sequence() + protocol::kRecentEventCount;
   }
 

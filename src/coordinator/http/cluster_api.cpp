@@ -83,6 +83,15 @@ api::Node make_store_view(const pb::NodeRecord& record,
   return node;
 }
 
+pb::MixerLoss find_covered_loss(const api::ClusterStatus& status) {
+  std::optional<pb::MixerLoss> loss;
+  for (const api::Node& node : status.nodes()) {
+    if (!node.has_load() || node.state() != api::NODE_STATE_UP) continue;
+    loss = std::min(loss.value_or(pb::MixerLoss_MAX), node.load().covered_loss());
+  }
+  return loss.value_or(pb::MIXER_LOSS_NONE);
+}
+
 /// Returns why a room of the default size would be refused, or an empty string.
 std::string find_refusal_reason(const api::ClusterStatus& status, const MixerMonitor& monitor,
                                 const Result<Duration>& commit_latency) {
@@ -186,6 +195,11 @@ ApiReply ClusterApi::report_status(Future<> refreshed, Time min_store_status_tim
     status.set_seat_capacity(status.seat_capacity() + load.seat_capacity());
     status.set_reserved_seats(status.reserved_seats() + load.reserved_seats());
     status.set_member_count(status.member_count() + load.member_count());
+  }
+  status.set_covered_loss(find_covered_loss(status));
+  for (const pb::StoreStatus& store : store_statuses_) {
+    status.set_shared_rack_group_count(status.shared_rack_group_count() +
+                                       store.shared_rack_group_count());
   }
   status.set_refusal_reason(
       find_refusal_reason(status, monitor_, index_.get_barrier().get_commit_latency()));

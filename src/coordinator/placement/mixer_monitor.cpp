@@ -50,6 +50,12 @@ std::shared_ptr<MixerMonitor::Mixer> MixerMonitor::find_mixer(const std::string&
   return mixer;
 }
 
+void MixerMonitor::request_poll(const std::string& node_id) {
+  const std::shared_ptr<Mixer> mixer = find_mixer(node_id);
+  if (!mixer || mixer->load_time > environment_.scheduler.now() - kMinPollInterval) return;
+  if (const auto trigger = mixer->poll_trigger.lock()) trigger->resolve({});
+}
+
 bool MixerMonitor::is_reachable(const RoomIndex::Entry& room) const {
   const auto primary = mixers_.find(room.primary_node_id);
   return primary != mixers_.end() && primary->second->load && !room.lost_since;

@@ -45,6 +45,8 @@ class MixerMonitor {
   }
   /// Returns nullptr if the mixer is unknown or was removed.
   std::shared_ptr<Mixer> find_mixer(const std::string& node_id);
+  /// Starts the mixer's next poll now, unless its load is recent. `is_silent` follows in 500 ms.
+  void request_poll(const std::string& node_id);
   /// False if the room's primary did not answer its last poll, or no mixer holds the room.
   [[nodiscard]] bool is_reachable(const RoomIndex::Entry& room) const;
 

@@ -133,7 +133,8 @@ class RoomPlacer::Search : public std::enable_shared_from_this<Search> {
   MixerPointer choose_mixer(bool requires_free_seats) {
     std::vector<const MixerPointer*> candidates;
     for (const auto& [node_id, mixer] : placer_.monitor_.get_mixers()) {
-      if (mixer->load && (!requires_free_seats || has_free_seats(*mixer, seat_count_)) &&
+      if (mixer->load && !mixer->is_silent &&
+          (!requires_free_seats || has_free_seats(*mixer, seat_count_)) &&
           std::ranges::find(offered_mixers_, mixer) == offered_mixers_.end()) {
         candidates.push_back(&mixer);
       }

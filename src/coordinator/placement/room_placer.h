@@ -9,8 +9,8 @@ namespace cuckoo::coordinator {
 struct RoomTimeEstimate {
   int64_t room_time_ns = 0;  ///< 0: unknown.
   Time received_at;
-  /// As in pb::JoinRequest.
-  bool is_requested_by_primary = false;
+  /// The member has lost the room's mixers too, so that their silence is enough to place it again.
+  bool has_lost_mixers = false;
 };
 
 /// True if the rooms of mixers that are above their capacity need the cluster's free seats. A mixer

@@ -32,14 +32,23 @@ RoomRecovery::RoomRecovery(Environment environment, const cluster::NodeDirectory
   sweep_rooms();
 }
 
+std::set<std::string> RoomRecovery::list_silent_mixers(const pb::Placement& placement) {
+  std::set<std::string> node_ids;
+  for (const pb::MixerEndpoint& endpoint : placement.mixers()) {
+    const auto mixer = monitor_.find_mixer(endpoint.node_id());
+    if (mixer && mixer->is_silent) node_ids.insert(endpoint.node_id());
+  }
+  return node_ids;
+}
+
 Future<RoomRecovery::ProbeResult> RoomRecovery::probe_room(RoomId room_id, pb::Placement placement,
-                                                           bool skips_silent_mixers) {
+                                                           std::set<std::string> silent_node_ids) {
   if (!directory_.is_connected()) co_return ProbeResult::kUnknown;
   pb::RoomStatusRequest request;
   request.set_room_id(room_id);
   for (const pb::MixerEndpoint& endpoint : placement.mixers()) {
     const auto mixer = monitor_.find_mixer(endpoint.node_id());
-    if (!mixer || (skips_silent_mixers && mixer->is_silent)) continue;
+    if (!mixer || silent_node_ids.contains(endpoint.node_id())) continue;
     const Result<pb::RoomStatus> status = co_await environment_.transport.call<pb::RoomStatus>(
         mixer->node.rpc_address(), request, kProbeTimeout);
     if (status) co_return ProbeResult::kServed;
@@ -53,13 +62,16 @@ Future<bool> RoomRecovery::recover_if_lost(VersionedRecord room, RoomTimeEstimat
   const pb::RoomState& state = room.record.state();
   if (!recovering_rooms_.insert(state.room_id()).second) co_return false;
   bool is_recovered = false;
-  auto probe = probe_room(state.room_id(), state.placement(), estimate.is_requested_by_primary);
+  std::set<std::string> silent_node_ids;
+  if (estimate.has_lost_mixers) silent_node_ids = list_silent_mixers(state.placement());
+  auto probe = probe_room(state.room_id(), state.placement(), silent_node_ids);
   const ProbeResult result = co_await probe;
   Status status = Error{ErrorCode::kConflict, "the room is not lost"};
   if (result == ProbeResult::kLost) status = co_await check_record_is_current(room);
   if (result == ProbeResult::kServed) clock_waits_.erase_wait(state.room_id());
   if (status) {
     pb::RecoverRoomRequest request;
+    request.mutable_silent_node_ids()->Assign(silent_node_ids.begin(), silent_node_ids.end());
     request.set_clock_fallback(sweep_fallback.value_or(
         clock_waits_.choose_fallback(state, estimate, environment_.scheduler.now())));
     Result<pb::RoomState> recovered = co_await placer_.recover_room(state, estimate, request);

@@ -10,9 +10,10 @@
 
 namespace cuckoo::coordinator {
 
-/// Places a room again when it is lost: each of its mixers is gone or does not know it. A member's
-/// join does this at once. A sweep does it a few seconds later for rooms that nobody returns to,
-/// so that their takes finish. A playing song first waits for a member's clock.
+/// Places a room again when it is lost: each of its mixers is gone, does not know it, or is silent
+/// both here and for a member. A member's join does this at once. A sweep does it a few seconds
+/// later for rooms that nobody returns to, so that their takes finish. A playing song first waits
+/// for a member's clock.
 class RoomRecovery {
  public:
   RoomRecovery(Environment environment, const cluster::NodeDirectory& directory,
@@ -31,8 +32,10 @@ class RoomRecovery {
  private:
   enum class ProbeResult { kServed, kLost, kUnknown };
 
+  /// Does not ask the mixers in `silent_node_ids`.
   Future<ProbeResult> probe_room(RoomId room_id, pb::Placement placement,
-                                 bool skips_silent_mixers = false);
+                                 std::set<std::string> silent_node_ids = {});
+  std::set<std::string> list_silent_mixers(const pb::Placement& placement);
   /// Waits for the stores, because a record from a backup would reopen a closed room or repeat a
   /// take's id.
   Future<Status> check_record_is_current(VersionedRecord room);

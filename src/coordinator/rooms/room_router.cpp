@@ -57,6 +57,10 @@ class RoomRouter::Delivery : public std::enable_shared_from_this<Delivery<Reques
   /// An endpoint's id, and whether the request goes through another mixer.
   using Attempt = std::pair<uint32_t, bool>;
 
+  [[nodiscard]] bool has_member_lost_mixers() const {
+    return estimate_ && estimate_->has_lost_mixers;
+  }
+
   void retry_delivery() {
     if (is_finished_) return;
     const Time now = environment_.scheduler.now();
@@ -117,6 +121,7 @@ class RoomRouter::Delivery : public std::enable_shared_from_this<Delivery<Reques
       update_primary(room->revision, primary.id(), primary.node_id());
       for (const pb::MixerEndpoint& endpoint : room->record.state().placement().mixers()) {
         if (awaits_takeover_ && endpoint.id() != primary_.id()) await_takeover(owner, endpoint);
+        if (has_member_lost_mixers()) router_.monitor_.request_poll(endpoint.node_id());
       }
       // The sweep would wait for the song's end.
       const bool is_command_to_song = std::is_same_v<Request, pb::RoomCommandRequest> &&
@@ -148,8 +153,7 @@ class RoomRouter::Delivery : public std::enable_shared_from_this<Delivery<Reques
     const Duration timeout = deadline_ - environment_.scheduler.now();
     if (is_finished_ || revision_ == 0 || timeout <= 0s) return;
     const auto mixer = router_.monitor_.find_mixer(endpoint.node_id());
-    const bool is_lost =
-        !mixer || (mixer->is_silent && estimate_ && estimate_->is_requested_by_primary);
+    const bool is_lost = !mixer || (mixer->is_silent && has_member_lost_mixers());
     if (is_lost && endpoint.id() == primary_.id()) is_primary_lost_ = true;
     if (!mixer) return;
     if (!pending_attempts_.contains({endpoint.id(), false}))
@@ -252,8 +256,9 @@ Future<Result<pb::RoomEvent>> RoomRouter::send_command(pb::RoomCommandRequest re
 }
 
 Future<Result<pb::JoinGrant>> RoomRouter::join_room(const pb::RoomJoinRequest& request) {
-  const RoomTimeEstimate estimate{request.join().room_time_ns(), environment_.scheduler.now(),
-                                  request.join().is_requested_by_primary()};
+  const pb::JoinRequest& join = request.join();
+  const RoomTimeEstimate estimate{join.room_time_ns(), environment_.scheduler.now(),
+                                  join.is_requested_by_primary() || join.is_resumption()};
   return deliver_with_permit<pb::JoinGrant>(request.claims().room_id(), request, estimate);
 }
 

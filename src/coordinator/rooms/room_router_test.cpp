@@ -22,10 +22,12 @@ class RoomRouterTest : public ClusterTest {
     ASSERT_TRUE(world.wait_for(get_other_mixer().recover_room(request)));
   }
 
-  Result<pb::JoinGrant> join_room(Duration room_time, bool is_requested_by_primary = false) {
+  Result<pb::JoinGrant> join_room(Duration room_time, bool is_requested_by_primary = false,
+                                  bool is_resumption = false) {
     pb::JoinRequest request;
     request.set_instance_id(1);
     request.set_room_time_ns(room_time.count());
+    request.set_is_resumption(is_resumption);
     request.set_is_requested_by_primary(is_requested_by_primary);
     return world.wait_for(
         api_client::create_control_channel(app, *this, {origins[0]}, create_ticket(room_id, "ana"))
@@ -106,6 +108,16 @@ TEST_F(RoomRouterTest, JoinThatASilentPrimaryRequestedDoesNotWaitForItsLease) {
   EXPECT_TRUE(join_room(100s, true));
   EXPECT_TRUE(is_recovered());
   EXPECT_LT(world.get_true_time() - start_time, 500ms);
+}
+
+TEST_F(RoomRouterTest, RejoinDoesNotWaitForTheLeaseOfASilentPrimary) {
+  EXPECT_TRUE(join_room(100s, false, true));
+  EXPECT_FALSE(is_recovered());
+  get_primary().node.process.kill();
+  const Time start_time = world.get_true_time();
+  EXPECT_TRUE(join_room(100s, false, true));
+  EXPECT_TRUE(is_recovered());
+  EXPECT_LT(world.get_true_time() - start_time, 1s);
 }
 
 TEST_F(RoomRouterTest, JoinRecoversAtOnceFromAMixerThatRestarted) {

@@ -6,6 +6,8 @@
 namespace cuckoo::coordinator {
 namespace {
 constexpr Duration kPingInterval = 1s;
+/// Bounds one coordinator to 100 pings a second in a large cluster.
+constexpr Duration kPingIntervalPerNode = 10ms;
 }  // namespace
 
 NodeRoster::NodeRoster(Environment environment, const cluster::NodeDirectory& directory,
@@ -65,7 +67,10 @@ Detached NodeRoster::ping_periodically() {
     return index_.is_loaded() && node.role() != pb::NODE_ROLE_MIXER;
   };
   for (;;) {
-    Future<> next_round = environment_.scheduler.sleep_for(kPingInterval);
+    const auto node_count = std::ranges::count_if(
+        directory_.get_nodes(), [&](const auto& entry) { return is_selected(entry.second); });
+    Future<> next_round = environment_.scheduler.sleep_for(
+        std::max(kPingInterval, kPingIntervalPerNode * node_count));
     Future<std::set<uint64_t>> round = ping_nodes(is_selected);
     silent_incarnations_ = co_await round;
     co_await next_round;

@@ -33,8 +33,23 @@ CapacityPlanner::CapacityPlanner(const PeerSet& peers, Random& random, size_t th
       moving_seats_(thread_count),
       is_rebalancing_(thread_count) {}
 
+int CapacityPlanner::compute_thread_capacity(pb::MixerLoss loss) const {
+  return static_cast<int>(
+      std::lround(thread_seat_limit_ / (1 + peers_.compute_reserve_share(loss))));
+}
+
 int CapacityPlanner::get_thread_capacity() const {
-  return static_cast<int>(std::lround(thread_seat_limit_ / (1 + peers_.compute_reserve_share())));
+  return compute_thread_capacity(peers_.get_reserved_loss());
+}
+
+pb::MixerLoss CapacityPlanner::find_covered_loss() const {
+  for (const pb::MixerLoss loss :
+       {pb::MIXER_LOSS_RACK, pb::MIXER_LOSS_TWO_MIXERS, pb::MIXER_LOSS_ONE_MIXER}) {
+    if (loss <= peers_.get_reserved_loss() && peers_.can_cover_loss(loss) &&
+        std::ranges::max(thread_seats_) <= compute_thread_capacity(loss))
+      return loss;
+  }
+  return pb::MIXER_LOSS_NONE;
 }
 
 int CapacityPlanner::get_reserved_seats() const {
@@ -66,6 +81,9 @@ std::vector<CapacityPlanner::Candidate> CapacityPlanner::list_candidates(
   const double load_share = peers_.compute_load_share();
   std::vector<Candidate> candidates;
   candidates.reserve(peers_.get_peers().size());
+  const bool has_peer_with_stores = std::ranges::any_of(peers_.get_peers(), [](const auto& entry) {
+    return entry.second.status && !entry.second.status->lacks_stores();
+  });
   for (const auto& [node_id, peer] : peers_.get_peers()) {
     if (!peer.status || peer.status->is_draining() || peer.status->threads().empty()) continue;
     // Threads pair up by index, so that heartbeats per thread do not grow with the thread count.
@@ -73,10 +91,12 @@ std::vector<CapacityPlanner::Candidate> CapacityPlanner::list_candidates(
     const size_t stride = std::min(thread_seats_.size(), peer_thread_count);
     for (size_t index = thread_index % stride; index < peer_thread_count; index += stride) {
       const auto& thread = peer.status->threads(static_cast<int>(index));
-      const auto used = first_standby_seats_.find(thread.endpoint().id());
-      candidates.push_back({&thread, peer.rack,
-                            get_standby_quota(thread, load_share) -
-                                (used == first_standby_seats_.end() ? 0 : used->second)});
+      candidates.push_back(
+          {&thread, peer.rack,
+           get_standby_quota(thread, load_share) - get_first_standby_seats(thread)});
+      candidates.back().seats_below_limit = has_peer_with_stores && peer.status->lacks_stores()
+                                                ? std::min(thread.seats_below_limit(), 0)
+                                                : thread.seats_below_limit();
       if (thread.has_free_standby_seats()) {
         candidates.back().free_standby_seats =
             thread.free_standby_seats() -
@@ -87,9 +107,28 @@ std::vector<CapacityPlanner::Candidate> CapacityPlanner::list_candidates(
   return candidates;
 }
 
+int CapacityPlanner::get_first_standby_seats(const pb::PeerStatus::Thread& thread) const {
+  const auto entry = first_standby_seats_.find(thread.endpoint().id());
+  return entry == first_standby_seats_.end() ? 0 : entry->second;
+}
+
+void CapacityPlanner::scale_quotas(size_t thread_index, std::vector<Candidate>& candidates) const {
+  if (get_free_seats(thread_index) >= 0) return;
+  double total_seats = 0;
+  for (const Candidate& candidate : candidates)
+    total_seats += std::max(candidate.seats_below_limit, 0);
+  if (total_seats == 0) return;
+  for (Candidate& candidate : candidates) {
+    const double share = std::max(candidate.seats_below_limit, 0) / total_seats;
+    candidate.unused_quota = static_cast<int>(std::lround(share * thread_seats_[thread_index])) -
+                             get_first_standby_seats(*candidate.thread);
+  }
+}
+
 std::vector<CapacityPlanner::Candidate> CapacityPlanner::list_trusted_candidates(
     const StandbyRequest& request) const {
   std::vector<Candidate> candidates = list_candidates(request.thread_index);
+  scale_quotas(request.thread_index, candidates);
   std::erase_if(candidates, [&](const Candidate& candidate) {
     const pb::MixerEndpoint& endpoint = candidate.thread->endpoint();
     return has_thread(request.suspect, endpoint) ||
@@ -142,15 +181,17 @@ Endpoints CapacityPlanner::choose_standbys(const StandbyRequest& request) {
   const Candidate& least_loaded =
       *std::ranges::max_element(candidates, {}, &Candidate::unused_quota);
   if (request.healthy.empty()) return complete_standbys(request, candidates, &least_loaded);
+  // The first of them with quota for the whole room ranks first, or else the one with the most.
+  const Candidate* first = nullptr;
   for (const pb::MixerEndpoint* standby : request.healthy) {
-    const int required_quota = standby == request.healthy.front() ? 1 : request.seat_count;
     for (const Candidate& candidate : candidates) {
-      if (candidate.thread->endpoint().id() == standby->id() &&
-          candidate.unused_quota >= required_quota) {
-        return complete_standbys(request, candidates, &candidate);
-      }
+      const int best_quota = first != nullptr ? first->unused_quota : 0;
+      if (candidate.thread->endpoint().id() == standby->id() && best_quota < request.seat_count &&
+          candidate.unused_quota > best_quota)
+        first = &candidate;
     }
   }
+  if (first != nullptr) return complete_standbys(request, candidates, first);
   // A new standby ranks second until clients have had time to open sessions with it.
   std::vector<Candidate> new_standbys = candidates;
   std::erase_if(new_standbys, [&](const Candidate& candidate) {
@@ -170,7 +211,7 @@ int CapacityPlanner::count_outgoing_seats(const pb::PeerStatus::Thread& thread) 
 
 bool CapacityPlanner::has_peer_reserve(size_t thread_index, int seat_count) const {
   return std::ranges::any_of(list_candidates(thread_index), [&](const Candidate& peer) {
-    return peer.thread->seats_below_limit() - count_outgoing_seats(*peer.thread) >= seat_count;
+    return peer.seats_below_limit - count_outgoing_seats(*peer.thread) >= seat_count;
   });
 }
 
@@ -183,8 +224,7 @@ std::optional<Endpoints> CapacityPlanner::choose_drain_standbys(const StandbyReq
   // The last room can pass a limit by less than its size, so that unequal rooms fill the reserve.
   std::erase_if(targets, [&](const Candidate& target) {
     return target.thread->has_seats_below_limit() &&
-           target.thread->seats_below_limit() <=
-               sender_count * count_outgoing_seats(*target.thread);
+           target.seats_below_limit <= sender_count * count_outgoing_seats(*target.thread);
   });
   if (targets.empty()) return std::nullopt;
   const auto get_preference = [&](const Candidate& target) {
@@ -231,7 +271,7 @@ void CapacityPlanner::replace_full_standby(StandbyRequest& request) const {
     if (has_thread(request.healthy, thread.endpoint()) && thread.seats_below_limit() <= 0)
       full = &thread;
     if (!has_node(request.healthy, thread.endpoint()) &&
-        thread.seats_below_limit() >
+        candidate.seats_below_limit >
             (replacement != nullptr ? replacement->seats_below_limit() : 0))
       replacement = &thread;
   }

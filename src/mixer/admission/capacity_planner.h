@@ -82,6 +82,8 @@ class CapacityPlanner {
   }
   [[nodiscard]] int get_seat_capacity() const;
   [[nodiscard]] int get_reserved_seats() const;
+  /// The largest loss, up to the reserved one, for which every thread has the free seats.
+  [[nodiscard]] pb::MixerLoss find_covered_loss() const;
 
  private:
   struct Candidate {
@@ -90,13 +92,20 @@ class CapacityPlanner {
     /// The quota that the peer thread grants this mixer, minus what is used.
     int unused_quota = 0;
     int free_standby_seats = std::numeric_limits<int>::max();
+    /// At most 0 if the peer lacks the stores and another has them: a room would leave it again.
+    int seats_below_limit = 0;
   };
 
+  [[nodiscard]] int compute_thread_capacity(pb::MixerLoss loss) const;
   /// Negative while the peers together hold seats above their capacity, which will move here.
   [[nodiscard]] int sum_peer_free_seats() const;
   /// Seats that go or have gone from this mixer to `thread`, and are not in its status yet.
   [[nodiscard]] int count_outgoing_seats(const pb::PeerStatus::Thread& thread) const;
   [[nodiscard]] std::vector<Candidate> list_candidates(size_t thread_index) const;
+  /// The quotas cover only a thread's capacity. If it holds more, this replaces them by shares of
+  /// all its seats, in proportion to the seats that each candidate has below its limit.
+  void scale_quotas(size_t thread_index, std::vector<Candidate>& candidates) const;
+  [[nodiscard]] int get_first_standby_seats(const pb::PeerStatus::Thread& thread) const;
   [[nodiscard]] std::vector<Candidate> list_trusted_candidates(const StandbyRequest& request) const;
   Endpoints complete_standbys(const StandbyRequest& request, std::vector<Candidate> candidates,
                               const Candidate* first);

@@ -216,6 +216,7 @@ bool has_endpoint(const pb::Placement& placement, uint32_t endpoint_id) {
 bool is_same_placement(const pb::Placement& first, const pb::Placement& second) {
   return first.epoch() == second.epoch() &&
          first.has_unseen_members() == second.has_unseen_members() &&
+         first.needs_full_standby() == second.needs_full_standby() &&
          std::ranges::equal(first.mixers(), second.mixers(), {}, &pb::MixerEndpoint::id,
                             &pb::MixerEndpoint::id);
 }

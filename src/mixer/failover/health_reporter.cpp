@@ -52,10 +52,11 @@ protocol::Health HealthReporter::get_primary_health() const {
 protocol::Health HealthReporter::get_standby_health() const {
   protocol::Health health = health_.get_standby_health(primary_monitor_.has_waiting_command());
   // A primary without etcd can neither apply a command nor name a standby that has seats.
-  const bool is_needed =
-      primary_monitor_.has_waiting_command() &&
-      (protocol::implies_etcd_loss(room_.get_snapshot().primary_health) ||
-       context_.directory.find_node(room_.get_state().placement().mixers(0).node_id()) == nullptr);
+  const pb::Placement& placement = room_.get_state().placement();
+  const bool is_needed = placement.needs_full_standby() ||
+                         (primary_monitor_.has_waiting_command() &&
+                          (protocol::implies_etcd_loss(room_.get_snapshot().primary_health) ||
+                           context_.directory.find_node(placement.mixers(0).node_id()) == nullptr));
   // No other rank declines the rooms of a draining primary.
   health.is_draining = context_.is_draining || (!has_reserve() && !is_needed);
   return health;

@@ -15,6 +15,9 @@ constexpr size_t kRingRadius = 6;
 constexpr size_t kMinPeersForTwoLosses = 5;
 constexpr Duration kPeerPollInterval = 500ms;
 constexpr size_t kIdlePollRounds = 6;
+/// A change of membership reaches a peer's share, and that share this mixer, within this many
+/// polls.
+constexpr size_t kShareUpdateRounds = 4;
 constexpr size_t kMinPeerCount = 2;
 
 /// Returns the neighbours of ring position `index`, and distant positions if those are too few.
@@ -72,8 +75,11 @@ std::vector<const pb::NodeRecord*> choose_peers(
 }
 
 PeerSet::PeerSet(Environment environment, const cluster::NodeDirectory& directory,
-                 uint32_t seat_limit)
-    : environment_(environment), directory_(directory), seat_limit_(seat_limit) {
+                 uint32_t seat_limit, pb::MixerLoss failover_reserve)
+    : environment_(environment),
+      directory_(directory),
+      seat_limit_(seat_limit),
+      failover_reserve_(failover_reserve) {
   poll_peers();
 }
 
@@ -86,6 +92,7 @@ Detached PeerSet::poll_peers() {
       update_membership();
       stable_round_count = 0;
     }
+    update_lost_peers();
     if (!peers_.empty()) is_only_mixer_ = false;
     if (peers_.empty() && !is_only_mixer_ && directory_.is_connected()) read_roster();
     const bool polls_all = has_rooms_ || stable_round_count < kIdlePollRounds ||
@@ -99,18 +106,39 @@ Detached PeerSet::poll_peers() {
 
 void PeerSet::update_membership() {
   std::map<std::string, Peer> peers;
-  std::map<std::string_view, size_t> rack_sizes;
-  size_t largest_rack = 0;
   for (const pb::NodeRecord* node : choose_peers(directory_.get_self(), directory_.get_nodes())) {
     Peer& peer = peers[node->id()] = std::move(peers_[node->id()]);
     peer.rack = node->rack();
-    const bool is_in_other_rack =
-        !node->rack().empty() && node->rack() != directory_.get_self().rack();
-    largest_rack = std::max(largest_rack, is_in_other_rack ? ++rack_sizes[node->rack()] : 1);
   }
   peers_ = std::move(peers);
-  tolerated_loss_count_ =
-      std::max<size_t>(largest_rack, peers_.size() >= kMinPeersForTwoLosses ? 2 : 0);
+  racks_.update_mixers();
+}
+
+void PeerSet::update_lost_peers() {
+  std::set<std::string> silent_racks;
+  const auto is_silent = [](const auto& entry) { return entry.second.is_silent; };
+  // If no peer answers, this mixer may be the one that is cut off.
+  if (!std::ranges::all_of(peers_, is_silent)) {
+    std::map<std::string, size_t> silent_counts;
+    for (const auto& [node_id, peer] : peers_) {
+      if (peer.is_silent && ++silent_counts[peer.rack] > 1) silent_racks.insert(peer.rack);
+    }
+    for (const auto& [node_id, peer] : peers_) {
+      if (!peer.is_silent) silent_racks.erase(peer.rack);
+    }
+  }
+  has_lost_rack_ = !racks_.find_lost_racks(silent_racks).empty();
+  if (has_lost_rack_) rack_return_round_ = poll_round_ + kShareUpdateRounds;
+  std::map<std::string_view, size_t> rack_sizes;
+  usable_peer_count_ = max_rack_peer_count_ = 0;
+  for (auto& [node_id, peer] : peers_) {
+    peer.is_lost = has_lost_rack_ && silent_racks.contains(peer.rack);
+    if (peer.is_lost) continue;
+    ++usable_peer_count_;
+    const bool is_in_other_rack = !peer.rack.empty() && peer.rack != directory_.get_self().rack();
+    max_rack_peer_count_ =
+        std::max(max_rack_peer_count_, is_in_other_rack ? ++rack_sizes[peer.rack] : 1);
+  }
 }
 
 Detached PeerSet::read_roster() {
@@ -137,6 +165,7 @@ Detached PeerSet::poll_peer(pb::NodeRecord node) {
   const auto peer = peers_.find(node.id());
   if (peer == peers_.end()) co_return;
   peer->second.status.reset();
+  if (std::exchange(peer->second.is_silent, !status) != !status) update_lost_peers();
   if (!status) co_return;
   peer->second.seat_limit = status->seat_limit();
   peer->second.load_share = status->load_share();
@@ -145,24 +174,38 @@ Detached PeerSet::poll_peer(pb::NodeRecord node) {
 
 double PeerSet::compute_load_share() const {
   double total_seat_limit = 0;
-  for (const auto& [node_id, peer] : peers_)
-    total_seat_limit += peer.seat_limit != 0 ? peer.seat_limit : seat_limit_;
+  for (const auto& [node_id, peer] : peers_) {
+    if (!peer.is_lost) total_seat_limit += peer.seat_limit != 0 ? peer.seat_limit : seat_limit_;
+  }
   return peers_.empty() ? 0 : seat_limit_ / total_seat_limit;
 }
 
-double PeerSet::compute_reserve_share() const {
-  std::vector<double> shares(peers_.size());
-  std::ranges::transform(peers_, shares.begin(), [this](const auto& entry) {
-    const Peer& peer = entry.second;
-    return peer.load_share != 0 ? peer.load_share : 1 / static_cast<double>(peers_.size());
-  });
+pb::MixerLoss PeerSet::get_reserved_loss() const {
+  if (has_lost_rack_) return std::min(failover_reserve_, pb::MIXER_LOSS_TWO_MIXERS);
+  // The peers still report the shares of a smaller cluster, whose sum would be too high.
+  return poll_round_ < rack_return_round_ ? pb::MIXER_LOSS_ONE_MIXER : failover_reserve_;
+}
+
+double PeerSet::compute_reserve_share(pb::MixerLoss loss) const {
+  const auto peer_count = static_cast<double>(usable_peer_count_);
+  std::vector<double> shares;
+  shares.reserve(usable_peer_count_);
+  for (const auto& [node_id, peer] : peers_) {
+    if (!peer.is_lost) shares.push_back(peer.load_share != 0 ? peer.load_share : 1 / peer_count);
+  }
   std::ranges::sort(shares, std::greater());
-  const double lost_share =
-      std::accumulate(shares.begin(), shares.begin() + tolerated_loss_count_, 0.0);
-  if (peers_.size() < kMinPeersForTwoLosses) return lost_share;
+  const size_t lost_count =
+      loss == pb::MIXER_LOSS_RACK ? max_rack_peer_count_ : std::min<size_t>(shares.size(), 1);
+  const double lost_share = std::accumulate(shares.begin(), shares.begin() + lost_count, 0.0);
+  if (loss == pb::MIXER_LOSS_ONE_MIXER || !can_cover_loss(pb::MIXER_LOSS_TWO_MIXERS))
+    return lost_share;
   // Two lost peers can be each other's standbys, and the rooms that they share go to the rest.
-  const auto peer_count = static_cast<double>(peers_.size());
   return std::max(lost_share, (shares[0] + shares[1]) * peer_count / (peer_count - 1));
+}
+
+bool PeerSet::can_cover_loss(pb::MixerLoss loss) const {
+  if (loss == pb::MIXER_LOSS_TWO_MIXERS) return usable_peer_count_ >= kMinPeersForTwoLosses;
+  return usable_peer_count_ > 0 && (loss != pb::MIXER_LOSS_RACK || racks_.has_racks());
 }
 
 Future<bool> PeerSet::check_reachable(std::string node_id) const {

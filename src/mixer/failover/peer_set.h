@@ -2,6 +2,8 @@
 
 #include "cluster/node_directory.h"
 #include "mixer/failover/peer_rpc.pb.h"
+#include "mixer/failover/rack_tracker.h"
+#include "protocol/mixer_rpc.pb.h"
 
 namespace cuckoo::mixer {
 
@@ -21,10 +23,15 @@ class PeerSet {
     /// From the last answer; 0 before the first.
     uint32_t seat_limit = 0;
     double load_share = 0;
+    /// Its last poll failed.
+    bool is_silent = false;
+    /// It is silent, in a lost rack. Shares leave it out before its registration ends.
+    bool is_lost = false;
   };
 
   /// `seat_limit` is the sum over all mix threads.
-  PeerSet(Environment environment, const cluster::NodeDirectory& directory, uint32_t seat_limit);
+  PeerSet(Environment environment, const cluster::NodeDirectory& directory, uint32_t seat_limit,
+          pb::MixerLoss failover_reserve);
 
   /// A mixer without rooms polls less often, while no node joins, leaves or fails to answer.
   void set_has_rooms(bool has_rooms) { has_rooms_ = has_rooms; }
@@ -35,8 +42,12 @@ class PeerSet {
   [[nodiscard]] size_t get_poll_round() const { return poll_round_; }
   /// The fraction by which the loss of this mixer raises the load of each peer.
   [[nodiscard]] double compute_load_share() const;
-  /// The fraction by which the worst tolerated loss of peers raises the load of this mixer.
-  [[nodiscard]] double compute_reserve_share() const;
+  /// The loss for which this mixer keeps seats now. The loss of a rack spends the reserve for it.
+  [[nodiscard]] pb::MixerLoss get_reserved_loss() const;
+  /// The fraction by which the worst `loss` of peers raises the load of this mixer.
+  [[nodiscard]] double compute_reserve_share(pb::MixerLoss loss) const;
+  /// False if the cluster has too few mixers or racks for compute_reserve_share() to cover `loss`.
+  [[nodiscard]] bool can_cover_loss(pb::MixerLoss loss) const;
   /// False until the peers have had time to learn of each other after this mixer's start.
   [[nodiscard]] bool is_settled() const { return connected_round_count_ >= 3; }
   /// True if the roster has no other mixer, not even one that is down. Rooms then need no standby.
@@ -54,14 +65,22 @@ class PeerSet {
  private:
   Detached poll_peers();
   void update_membership();
+  void update_lost_peers();
   Detached read_roster();
   Detached poll_peer(pb::NodeRecord node);
 
   Environment environment_;
   const cluster::NodeDirectory& directory_;
   const uint32_t seat_limit_;
+  const pb::MixerLoss failover_reserve_;
+  RackTracker racks_{environment_, directory_};
   std::map<std::string, Peer> peers_;
-  size_t tolerated_loss_count_ = 0;
+  /// The peers that are not lost, and the most of them in one other rack.
+  size_t usable_peer_count_ = 0;
+  size_t max_rack_peer_count_ = 0;
+  bool has_lost_rack_ = false;
+  /// The poll round from which the peers' shares reflect the return of a lost rack.
+  size_t rack_return_round_ = 0;
   size_t connected_round_count_ = 0;
   size_t poll_round_ = 0;
   bool has_rooms_ = false;

@@ -121,11 +121,14 @@ std::optional<pb::Placement> PlacementKeeper::plan_placement() {
   }
   // A member who returns from an outage needs four round trips to reach a mixer that is new to it.
   request.keeps_first_standby = !request.healthy.empty() && room_.has_member_in_outage();
+  pb::Placement placement;
+  placement.set_epoch(room_.get_epoch());
   if (health_reporter_.get_primary_health().has_lost_stores && !handover_.is_draining() &&
       !request.healthy.empty()) {
     // The room needs a standby that accepts it, whatever the quotas.
     context_.planner.replace_full_standby(request);
     request.keeps_first_standby = true;
+    placement.set_needs_full_standby(!context_.planner.has_peer_reserve(request.thread_index, 1));
   }
   handover_.set_target(0);
   seats_.update_reservation(0);
@@ -144,11 +147,10 @@ std::optional<pb::Placement> PlacementKeeper::plan_placement() {
   Endpoints& mixers = *standbys;
   mixers.insert(mixers.begin(), &room_.get_thread().get_endpoint());
   if (has_unseen_members == state.placement().has_unseen_members() &&
+      placement.needs_full_standby() == state.placement().needs_full_standby() &&
       std::ranges::equal(mixers, state.placement().mixers(), {}, &pb::MixerEndpoint::id,
                          &pb::MixerEndpoint::id))
     return std::nullopt;
-  pb::Placement placement;
-  placement.set_epoch(room_.get_epoch());
   placement.set_has_unseen_members(has_unseen_members);
   for (const pb::MixerEndpoint* endpoint : mixers) *placement.add_mixers() = *endpoint;
   return placement;
