@@ -9,8 +9,10 @@ add_subdirectory(api)
 
 add_executable(store_disk_benchmark store_disk_benchmark.cpp)
 target_link_libraries(store_disk_benchmark PRIVATE cuckoo_store_disk cuckoo_platform)
-add_executable(store_benchmark store_benchmark.cpp)
-target_link_libraries(store_benchmark PRIVATE cuckoo_store_process)
+foreach(target store_benchmark store_history_benchmark)
+  add_executable(${target} ${target}.cpp)
+  target_link_libraries(${target} PRIVATE cuckoo_store_process)
+endforeach()
 
 add_executable(udp_io_benchmark udp_io_benchmark.cpp)
 target_link_libraries(udp_io_benchmark PRIVATE CLI11::CLI11 cuckoo_platform_server)

@@ -2,14 +2,11 @@
 //
 //   store_benchmark NEW_DIRECTORY cost ROOM_COUNT      CPU per frame of takes of 50 s
 //   store_benchmark NEW_DIRECTORY load ROOM_COUNT      CPU, save latency and repair under load
-//   store_benchmark NEW_DIRECTORY restart TAKE_COUNT   restart time and memory with many takes
 
 #include <fmt/core.h>
 
 #include "base/check.h"
 #include "platform/server/scheduling.h"
-#include "store/client/concurrency.h"
-#include "store/replica/take_table.h"
 #include "tests/store_process/process_stores.h"
 
 namespace cuckoo::store {
@@ -79,73 +76,16 @@ void measure_load(ProcessStores& stores, size_t room_count) {
   fmt::print("all {} saved frames read back\n", stores.get_saved_count());
 }
 
-/// Writes a finished take of one frame and one user.
-void write_short_take(DiskTransaction& transaction, TakeId take_id) {
-  auto state = make_take_message<pb::TakeState>(take_id);
-  state.set_manifest_id(1);
-  state.add_users()->set_user_hash(hash_user_id(format_take_id(take_id)));
-  const SealedTake sealed{{}, {{1, 0, 1}}};
-  std::string blob = start_blob();
-  append_chunk_frame(blob, {1, 0, std::string(kNominalPayloadBytes, 'a')});
-  finish_blob(blob, take_id, sealed.chunk_keys[0]);
-  write_take_blob(transaction, state, sealed.chunk_keys[0], blob);
-  write_take_blob(transaction, state, make_manifest_key(1),
-                  encode_manifest_blob(sealed, take_id, 1));
-  apply_state(transaction, state);
-}
-
-void write_short_takes(const std::filesystem::path& data_directory, size_t take_count) {
-  platform::EventLoop loop;
-  const auto disk = open_disk_chunk_store(
-      data_directory, std::bind_front(&platform::EventLoop::post_callback, &loop));
-  const auto write_take = [&](size_t index) {
-    return (*disk)->run_write([index](DiskTransaction& transaction) {
-      write_short_take(transaction, ProcessStores::get_take_id(~index));
-    });
-  };
-  CUCKOO_CHECK(loop.run_until_ready(run_concurrently(take_count, 10'000, write_take)));
-}
-
-void measure_restart(ProcessStores& stores, size_t take_count) {
-  const std::filesystem::path first_directory = stores.get_stores()[0].process.get_data_directory();
-  write_short_takes(first_directory, take_count);
-  for (const ProcessStores::Node& store : stores.get_stores().subspan(1)) {
-    create_directories(store.process.directory);
-    harness::copy_data_directory(first_directory, store.process.get_data_directory());
-  }
-  stores.start_processes();
-  const auto measure_start = [&](const std::string& name) {
-    const Time start_time = platform::read_monotonic_clock();
-    stores.start_processes();
-    const Duration ready_duration = platform::read_monotonic_clock() - start_time;
-    stores.wait_until_verified();
-    fmt::print("{}: ready {:.2f} s and verified {:.2f} s after a power loss\n", name,
-               to_seconds(ready_duration),
-               to_seconds(platform::read_monotonic_clock() - start_time));
-  };
-  for (ProcessStores::Node& store : stores.get_stores()) {
-    stores.record_takes(10, 4 * kTicksPerPhase);
-    fmt::print("{}: peak memory {} MB\n", store.config.id,
-               store.process.measure_usage().peak_memory_bytes >> 20);
-    ProcessStores::cut_power(store);
-    measure_start(store.config.id);
-  }
-  for (ProcessStores::Node& store : stores.get_stores()) ProcessStores::cut_power(store);
-  measure_start("all stores");
-}
-
 }  // namespace
 }  // namespace cuckoo::store
 
 int main(int argument_count, char** arguments) {
   using namespace cuckoo::store;
-  const std::map<std::string, void (*)(ProcessStores&, size_t)> modes{
-      {"cost", measure_cost}, {"load", measure_load}, {"restart", measure_restart}};
+  const std::map<std::string, void (*)(ProcessStores&, size_t)> modes{{"cost", measure_cost},
+                                                                      {"load", measure_load}};
   const auto mode = argument_count == 4 ? modes.find(arguments[2]) : modes.end();
   if (mode == modes.end() || std::filesystem::exists(arguments[1])) {
-    fmt::print(stderr,
-               "usage: store_benchmark NEW_DIRECTORY (cost ROOM_COUNT | load ROOM_COUNT | restart "
-               "TAKE_COUNT)\n");
+    fmt::print(stderr, "usage: store_benchmark NEW_DIRECTORY (cost | load) ROOM_COUNT\n");
     return 2;
   }
   ProcessStores stores(arguments[1], kWriterCount);

@@ -91,7 +91,7 @@ class OverlayTransaction final : public store::DiskTransaction {
     writes_[std::string(key)] = SimulatedDisk::Entry{std::string(bytes), ++blob_count_};
   }
   void delete_record(std::string_view key) override { writes_[std::string(key)].reset(); }
-  void purge_user_records() override {}
+  void purge_records(std::string_view) override {}
   void delete_blob(std::string_view key) override { delete_record(key); }
 
   [[nodiscard]] bool has_writes() const override { return !writes_.empty(); }

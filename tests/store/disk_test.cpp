@@ -75,6 +75,15 @@ class ThreadedDisk : public testing::Test {
     });
   }
 
+  [[nodiscard]] bool is_in_an_index_file(const std::string& text) const {
+    for (const auto& entry : fs::directory_iterator(*directory / "takes-v1/index")) {
+      const Result<std::string> bytes = platform::read_file(entry.path(), kSegmentBytes);
+      // A file that has vanished may have been compacted into one that was not listed.
+      if (!bytes || bytes->find(text) != std::string::npos) return true;
+    }
+    return false;
+  }
+
   const platform::TemporaryDirectory directory = *platform::create_temporary_directory();
   platform::EventLoop loop;
   harness::DiskFaultSwitches switches;
@@ -214,14 +223,6 @@ TEST_F(ThreadedDisk, BackupUnpackedOverNewerFilesOpensAsThatBackup) {
 }
 
 TEST_F(ThreadedDisk, HashOfAnErasedOrDeletedUserLeavesEveryFile) {
-  const auto is_in_a_file = [&](const std::string& text) {
-    for (const auto& entry : fs::directory_iterator(*directory / "takes-v1/index")) {
-      const Result<std::string> bytes = platform::read_file(entry.path());
-      // A file that has vanished may have been compacted into one that was not listed.
-      if (!bytes || bytes->find(text) != std::string::npos) return true;
-    }
-    return false;
-  };
   for (const uint32_t take_number : {1, 2}) {
     auto state = make_take_message<pb::TakeState>({1, take_number});
     const std::string user_hash = hash_user_id(std::to_string(take_number));
@@ -231,14 +232,62 @@ TEST_F(ThreadedDisk, HashOfAnErasedOrDeletedUserLeavesEveryFile) {
     ASSERT_TRUE(open_store());
     state.set_manifest_id(1);
     ASSERT_TRUE(run_write(write_state));
-    ASSERT_TRUE(is_in_a_file(user_hash));
+    ASSERT_TRUE(is_in_an_index_file(user_hash));
     take_number == 1 ? state.add_erased_member_ids(0) : state.set_is_deleted(true);
     ASSERT_TRUE(run_write(write_state));
     if (take_number == 2) {
       ASSERT_TRUE(open_store());
     }
-    ASSERT_TRUE(wait_until([&] { return !is_in_a_file(user_hash); }));
+    ASSERT_TRUE(wait_until([&] { return !is_in_an_index_file(user_hash); }));
   }
+}
+
+using SlowLargeIndex = ThreadedDisk;
+
+TEST_F(SlowLargeIndex, SelectivePurgeRemovesTheHashFromEveryLevelAndKeepsTheState) {
+  const auto make_state = [](uint32_t index) {
+    auto state = make_take_message<pb::TakeState>({SeededRandom(index)(), 1});
+    state.set_manifest_id(1);
+    for (uint32_t member_id = 0; member_id < 2; ++member_id) {
+      pb::TakeState::User& user = *state.add_users();
+      user.set_member_id(member_id);
+      user.set_user_hash(hash_user_id(fmt::format("{}-{}", index, member_id)));
+    }
+    return state;
+  };
+  // Each version of the erased state is followed by enough others to reach another level.
+  pb::TakeState erased = make_state(0);
+  for (uint32_t round = 1; round <= 15; ++round) {
+    erased.set_fenced_seal_id(round);
+    ASSERT_TRUE(run_write([&](DiskTransaction& transaction) {
+      apply_state(transaction, erased);
+      for (uint32_t index = round * 4000; index < (round + 1) * 4000; ++index) {
+        const pb::TakeState state = make_state(index);
+        update_derived_keys(transaction, {}, state);
+        transaction.write_record(make_take_key(TakeIndex::kStates, to_take_id(state.take())),
+                                 std::string(4000, 's'));
+      }
+    }));
+  }
+  ASSERT_TRUE(open_store());
+  const std::string user_hash = erased.users(0).user_hash();
+  ASSERT_TRUE(is_in_an_index_file(user_hash));
+  erased.add_erased_member_ids(0);
+  ASSERT_TRUE(
+      run_write([&](DiskTransaction& transaction) { erased = apply_state(transaction, erased); }));
+  ASSERT_TRUE(wait_until([&] { return !is_in_an_index_file(user_hash); }));
+
+  ASSERT_TRUE(open_store());
+  ASSERT_TRUE(run_write([&](DiskTransaction& transaction) {
+    EXPECT_EQ(read_state(transaction, to_take_id(erased.take())).SerializeAsString(),
+              erased.SerializeAsString());
+    pb::ListTakesRequest request;
+    request.set_limit(10);
+    request.set_user_hash(user_hash);
+    EXPECT_EQ(list_sort_keys(transaction, request).size(), 0);
+    request.set_user_hash(erased.users(0).user_hash());
+    EXPECT_EQ(list_sort_keys(transaction, request).size(), 1);
+  }));
 }
 
 TEST(Database, EveryReplacedBlobIsQueuedForErasureInAnyOrderOfKeys) {
@@ -313,11 +362,11 @@ TEST(IndexCompaction, FailsAtACorruptFirstBlockOfALaterTableAndDropsNoRecord) {
   ASSERT_TRUE(database.open_files().ok());
   const auto write_overlapping_keys = [](DiskTransaction& transaction) {
     for (const char* key : {"t0", "t4"}) transaction.write_record(key, "value");
-    transaction.purge_user_records();
+    transaction.purge_records("");
   };
   ASSERT_TRUE(database.run_write(write_overlapping_keys).ok());
   std::atomic<bool> is_canceled = false;
-  EXPECT_TRUE(database.purge_user_records(UINT64_MAX, is_canceled).IsCorruption());
+  EXPECT_TRUE(database.purge_records(UINT64_MAX, is_canceled).IsCorruption());
   const auto read_records = [](DiskReader& reader) {
     EXPECT_EQ(reader.read_record("t3"), "value");
     reader.read_record("t2");

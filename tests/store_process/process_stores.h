@@ -43,6 +43,12 @@ class ProcessStores {
   /// Waits until each store's report in etcd is from its running process, and verified.
   void wait_until_verified();
   void wait_until(const std::function<bool()>& condition);
+  void run_for(Duration duration) { wait_for(loop_.sleep_for(duration)); }
+  template <typename T>
+  T wait_for(Future<T> future) {
+    return loop_.run_until_ready(std::move(future));
+  }
+  StoreClient& get_client() { return *client_; }
   [[nodiscard]] size_t get_saved_count() const { return saved_count_; }
 
  private:

@@ -1,16 +1,12 @@
 #include "store/disk/database.h"
 
-#include <rocksdb/cache.h>
-#include <rocksdb/filter_policy.h>
 #include <rocksdb/listener.h>
-#include <rocksdb/slice_transform.h>
-#include <rocksdb/table.h>
-#include <rocksdb/utilities/write_batch_with_index.h>
 
-#include "base/log.h"
 #include "store/disk/erasure_plan.h"
+#include "store/disk/index_options.h"
 #include "store/disk/log_scrub.h"
 #include "store/disk/reverse_index.h"
+#include "store/disk/write_set.h"
 #include "store/replica/take_table.h"
 
 namespace cuckoo::store {
@@ -20,65 +16,8 @@ namespace {
 
 /// The extent of the newest commit in the segment log.
 constexpr std::string_view kLogTailKey = "~t";
-/// Exists from a purge_user_records() until its compaction. Each commit gives it another value.
-constexpr std::string_view kPurgeKey = "~p";
-/// The range of the take states and the user indexes.
-constexpr std::string_view kFirstUserRecordKey = "t";
-constexpr std::string_view kEndUserRecordKey = "w";
-/// What a purge needs besides a copy of that range: the tables that overlap its ends, and a flush.
-constexpr uint64_t kPurgeSlackBytes = 256 << 20;
 constexpr size_t kMaxCachedRecords = 65'536;
 constexpr Duration kFlushInterval = 30s;
-
-/// Replaces RocksDB's LOG file, whose second failed write aborts RocksDB 7.8.3 on an assertion.
-class IndexLogger final : public rocksdb::Logger {
- public:
-  IndexLogger() : Logger(rocksdb::WARN_LEVEL) {}
-
-  using Logger::Logv;
-  void LogHeader(const char*, va_list) override {}
-  __attribute__((format(printf, 2, 0))) void Logv(const char* format, va_list arguments) override {
-    std::array<char, 1024> text{};
-    std::ignore = std::vsnprintf(text.data(), text.size(), format, arguments);
-    log_warning("RocksDB: {}", text.data());
-  }
-};
-
-rocksdb::Options make_index_options(rocksdb::Env& environment) {
-  rocksdb::BlockBasedTableOptions table_options;
-  // Index and filter partitions share this cache, so memory does not grow with the number of takes.
-  // It is small because the page cache has the same blocks.
-  table_options.block_cache = rocksdb::NewLRUCache(256 << 10, 0);
-  table_options.index_type = rocksdb::BlockBasedTableOptions::kTwoLevelIndexSearch;
-  table_options.partition_filters = true;
-  table_options.filter_policy.reset(rocksdb::NewBloomFilterPolicy(10));
-  rocksdb::Options options;
-  options.table_factory.reset(rocksdb::NewBlockBasedTableFactory(table_options));
-  options.env = &environment;
-  options.create_if_missing = true;
-  options.compression = rocksdb::kNoCompression;
-  options.write_buffer_size = 16 << 20;
-  options.max_bytes_for_level_base = 64 << 20;
-  // Each new blob is inserted right after its take's previous one.
-  options.allow_concurrent_memtable_write = false;
-  options.memtable_insert_with_hint_prefix_extractor.reset(
-      rocksdb::NewFixedPrefixTransform(kTakePrefixBytes));
-  options.level_compaction_dynamic_level_bytes = true;
-  options.max_open_files = 256;
-  options.allow_fallocate = false;
-  // The manifest quotes the first and last key of each table, so it must not keep deleted ones.
-  options.max_manifest_file_size = 0;
-  options.info_log = std::make_shared<IndexLogger>();
-  return options;
-}
-
-rocksdb::ReadOptions make_scan_options() {
-  rocksdb::ReadOptions options;
-  // The index has no range deletions. In RocksDB 7.8.3 the code that handles them drops the error
-  // of a table's first block, and the scan skips the rest of that level.
-  options.ignore_range_deletions = true;
-  return options;
-}
 
 rocksdb::Status sync_directory(rocksdb::Env& environment, const std::filesystem::path& path) {
   std::unique_ptr<rocksdb::Directory> directory;
@@ -159,14 +98,8 @@ class Database::Transaction final : public DiskTransaction {
     const rocksdb::Slice upper_bound = end_key;
     rocksdb::ReadOptions options = make_scan_options();
     options.iterate_upper_bound = &upper_bound;
-    std::unique_ptr<rocksdb::Iterator> entry(index_.NewIterator(options));
-    if (has_writes_between(first_key, end_key))
-      entry.reset(batch_.NewIteratorWithBase(entry.release()));
-    entry->Seek(first_key);
-    while (entry->Valid() && entry->key().ToStringView() < end_key &&
-           visitor(entry->key().ToStringView(), entry->value().ToStringView())) {
-      entry->Next();
-    }
+    const std::unique_ptr<rocksdb::Iterator> entry(index_.NewIterator(options));
+    writes_.scan_keys(*entry, first_key, end_key, visitor);
     record_status(entry->status());
   }
 
@@ -195,15 +128,15 @@ class Database::Transaction final : public DiskTransaction {
 
   void write_record(std::string_view key, std::string_view value) override {
     if (is_cached(key)) cache_->erase(std::string(key));
-    record_status(batch_.Put(key, value));
+    writes_.set_value(key, value);
   }
   void delete_record(std::string_view key) override {
     if (is_cached(key)) cache_->erase(std::string(key));
-    record_status(batch_.Delete(key));
+    writes_.set_value(key, std::nullopt);
   }
 
-  void purge_user_records() override {
-    write_record(kPurgeKey, std::to_string(index_.GetLatestSequenceNumber()));
+  void purge_records(std::string_view prefix) override {
+    write_record(make_purge_request_key(prefix), std::to_string(index_.GetLatestSequenceNumber()));
   }
 
   void write_blob(std::string_view key, std::string_view bytes) override {
@@ -216,9 +149,7 @@ class Database::Transaction final : public DiskTransaction {
 
   void delete_blob(std::string_view key) override { try_delete_blob(key); }
 
-  [[nodiscard]] bool has_writes() const override {
-    return batch_.GetDataSize() > empty_batch_size_;
-  }
+  [[nodiscard]] bool has_writes() const override { return !writes_.is_empty(); }
 
   [[nodiscard]] const rocksdb::Status& get_status() const { return status_; }
 
@@ -229,21 +160,17 @@ class Database::Transaction final : public DiskTransaction {
       write_record(kLogTailKey, encode_extent(database_.log_.get_unsynced_extent()));
       record_status(database_.log_.sync_blobs());
     }
+    rocksdb::WriteBatch batch;
+    record_status(writes_.fill_batch(batch));
     if (!status_.ok() || !has_writes()) return status_;
     rocksdb::WriteOptions options;
     options.sync = true;
-    return database_.change_index([&] { return index_.Write(options, batch_.GetWriteBatch()); });
+    return database_.change_index([&] { return index_.Write(options, &batch); });
   }
 
  private:
   [[nodiscard]] bool is_cached(std::string_view key) const {
     return cache_ != nullptr && key.size() == kTakePrefixBytes;
-  }
-
-  bool has_writes_between(std::string_view first_key, std::string_view end_key) {
-    const std::unique_ptr<rocksdb::WBWIIterator> write(batch_.NewIterator());
-    write->Seek(first_key);
-    return write->Valid() && write->Entry().key.ToStringView() < end_key;
   }
 
   bool try_delete_blob(std::string_view key) {
@@ -284,8 +211,10 @@ class Database::Transaction final : public DiskTransaction {
   }
 
   std::optional<std::string> read_value(std::string_view key) {
+    if (const WriteSet::Value* written = writes_.find_value(key))
+      return *written ? std::optional<std::string>(**written) : std::nullopt;
     std::string value;
-    const rocksdb::Status status = batch_.GetFromBatchAndDB(&index_, {}, key, &value);
+    const rocksdb::Status status = index_.Get({}, key, &value);
     if (status.ok()) return value;
     if (!status.IsNotFound()) record_status(status);
     return std::nullopt;
@@ -299,8 +228,7 @@ class Database::Transaction final : public DiskTransaction {
   rocksdb::DB& index_;
   RecordCache* cache_;
   SegmentLog::Reader log_reader_;
-  rocksdb::WriteBatchWithIndex batch_{rocksdb::BytewiseComparator(), 0, true};
-  const size_t empty_batch_size_ = batch_.GetDataSize();
+  WriteSet writes_;
   ReverseIndexWriter reverse_index_{*this};
   std::unique_ptr<rocksdb::Iterator> cursor_;
   /// Database::erasure_count_ before the last extent was looked up.
@@ -317,6 +245,7 @@ rocksdb::Status Database::open_index(rocksdb::WALRecoveryMode recovery_mode) {
   options.wal_recovery_mode = recovery_mode;
   failure_latch_ = std::make_shared<FailureLatch>();
   options.listeners.push_back(failure_latch_);
+  options.compaction_filter_factory = purger_;
   log_gap_filter_.prepare_replay(options, directory_ / "index");
   options.wal_filter = &log_gap_filter_;
   rocksdb::DB* index = nullptr;
@@ -424,32 +353,9 @@ Result<bool> Database::erase_dead_extents(uint64_t free_bytes) {
   return true;
 }
 
-rocksdb::Status Database::purge_user_records(uint64_t free_bytes, std::atomic<bool>& is_canceled) {
-  std::string request;
-  rocksdb::Status status = index_->Get({}, kPurgeKey, &request);
-  if (!status.ok()) return status.IsNotFound() ? rocksdb::Status() : status;
-  const rocksdb::Range range(kFirstUserRecordKey, kEndUserRecordKey);
-  uint64_t range_bytes = 0;
-  status = index_->GetApproximateSizes(&range, 1, &range_bytes);
-  if (!status.ok() || free_bytes < range_bytes + kPurgeSlackBytes) return status;
-  rocksdb::CompactRangeOptions options;
-  options.exclusive_manual_compaction = false;
-  options.allow_write_stall = true;
-  options.canceled = &is_canceled;
-  // A table that only moves to the last level keeps the keys of its deleted records.
-  options.bottommost_level_compaction = rocksdb::BottommostLevelCompaction::kForce;
-  // This also deletes the write-ahead logs, which CompactRange() may leave.
-  status = index_->Flush({});
-  if (status.ok()) status = index_->CompactRange(options, &range.start, &range.limit);
-  if (!status.ok()) return status;
-  status = change_index([&] {
-    std::string newest_request;
-    const rocksdb::Status read_status = index_->Get({}, kPurgeKey, &newest_request);
-    return read_status.ok() && newest_request == request ? index_->Delete({}, kPurgeKey)
-                                                         : read_status;
-  });
-  // The index's manifest lists the compaction's input tables until the next change.
-  return status.ok() ? index_->Flush({}) : status;
+rocksdb::Status Database::purge_records(uint64_t free_bytes, std::atomic<bool>& is_canceled) {
+  return purger_->purge_records(*index_, std::bind_front(&Database::change_index, this), free_bytes,
+                                is_canceled);
 }
 
 ChunkStore::WriteJob Database::plan_compaction_step(uint64_t free_bytes) {

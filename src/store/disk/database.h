@@ -9,6 +9,7 @@
 #include "base/time.h"
 #include "store/disk/compactor.h"
 #include "store/disk/log_gap_filter.h"
+#include "store/disk/record_purger.h"
 
 namespace cuckoo::store {
 
@@ -33,9 +34,8 @@ class Database {
   /// Erases some of the bytes of deleted blobs. Returns false if there are none, or if a
   /// compaction is to run first.
   Result<bool> erase_dead_extents(uint64_t free_bytes);
-  /// For the thread that erases. Carries out DiskTransaction::purge_user_records(), if that is due
-  /// and the disk has the space. Setting `is_canceled` makes it fail early.
-  rocksdb::Status purge_user_records(uint64_t free_bytes, std::atomic<bool>& is_canceled);
+  /// For the thread that erases. See RecordPurger::purge_records().
+  rocksdb::Status purge_records(uint64_t free_bytes, std::atomic<bool>& is_canceled);
   /// For the thread that erases. See Compactor::plan_step().
   ChunkStore::WriteJob plan_compaction_step(uint64_t free_bytes);
 
@@ -62,6 +62,7 @@ class Database {
   std::shared_ptr<FailureLatch> failure_latch_;
   std::mutex change_mutex_;
   LogGapFilter log_gap_filter_;
+  const std::shared_ptr<RecordPurger> purger_ = std::make_shared<RecordPurger>();
   std::unique_ptr<rocksdb::DB> index_;
   bool has_lost_writes_ = false;
   SegmentLog log_;

@@ -175,7 +175,7 @@ class DiskChunkStore final : public ChunkStore {
       const std::shared_lock lock = lock_database_for_reading();
       if (!failure_.ok()) continue;
       const Time start_time = std::chrono::steady_clock::now();
-      const rocksdb::Status status = database_->purge_user_records(free_bytes_, is_purge_canceled_);
+      const rocksdb::Status status = database_->purge_records(free_bytes_, is_purge_canceled_);
       if (!status.ok() && !is_purge_canceled_)
         log_error("erased users are not purged from the index yet: {}", status.ToString());
       pause = kPurgeInterval + kPurgePauseFactor * (std::chrono::steady_clock::now() - start_time);

@@ -3,6 +3,12 @@
 #include "store/disk/reverse_index.h"
 
 namespace cuckoo::store {
+namespace {
+
+/// So that the scrubber's rate also limits its CPU time on small blobs.
+constexpr size_t kMinChargedBlobBytes = 2048;
+
+}  // namespace
 
 // A cursor is the next position, and the end of the log when the pass began.
 ScrubStep scrub_log(DiskReader& reader, const SegmentLog& log, Extent tail, std::string_view cursor,
@@ -13,7 +19,7 @@ ScrubStep scrub_log(DiskReader& reader, const SegmentLog& log, Extent tail, std:
   std::optional<LogRange> range = find_log_range(reader, first, end);
   if (!range) return {};
   ScrubStep step{encode_extent(range->get_next_position()) + encode_extent(end),
-                 range->extent.size};
+                 std::max<size_t>(range->extent.size, range->blobs.size() * kMinChargedBlobBytes)};
   const SegmentLog::UncachedRange bytes(log, range->extent);
   size_t dead_count = 0;
   for (const LoggedBlob& blob : range->blobs) {

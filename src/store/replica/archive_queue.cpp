@@ -152,4 +152,22 @@ Future<Result<pb::ListArchiveQueueResponse>> ArchiveQueueService::list_queue(
   co_return make_response(status, std::move(response));
 }
 
+std::vector<TakeId> list_takes_finished_before(DiskReader& reader, uint32_t group_index,
+                                               int64_t end_unix_ms) {
+  std::vector<TakeId> take_ids;
+  const auto add_take = [&](std::string_view key, std::string_view) {
+    key.remove_prefix(key.size() - kEncodedTakeIdBytes);
+    take_ids.push_back(consume_take_id(key));
+    return true;
+  };
+  for (const pb::ArchiveQueue queue :
+       {pb::ARCHIVE_QUEUE_CHANGED, pb::ARCHIVE_QUEUE_COMPLETE, pb::ARCHIVE_QUEUE_INCOMPLETE}) {
+    // Tombstones have the time 0.
+    reader.scan_keys(make_queue_key(queue, group_index, 1),
+                     make_queue_key(queue, group_index, std::max<int64_t>(end_unix_ms, 1)),
+                     add_take);
+  }
+  return take_ids;
+}
+
 }  // namespace cuckoo::store

@@ -4,6 +4,10 @@
 
 namespace cuckoo::store {
 
+/// Includes every such readable take of the group, even without an archive, and no tombstone.
+std::vector<TakeId> list_takes_finished_before(DiskReader& reader, uint32_t group_index,
+                                               int64_t end_unix_ms);
+
 /// Tells the coordinators' archivers which takes wait for them, and removes the states that the
 /// archive has made redundant.
 class ArchiveQueueService {

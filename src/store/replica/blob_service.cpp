@@ -35,11 +35,11 @@ Transport::Reply BlobService::append_chunks(std::string request_bytes) {
   if (queued_bytes_ > kMaxQueuedAppendBytes) {
     co_return Error{ErrorCode::kNoCapacity, "the store's write queue is full"};
   }
-  Status status = replica_.check_writable();
+  Status status = replica_.disk.check_writable();
   if (!status) co_return status.error();
 
   pb::AppendResponse response;
-  const GroupSet uncounted_groups = replica_.get_uncounted_groups();
+  const GroupSet uncounted_groups = replica_.trust.get_uncounted_groups();
   GroupSet groups;
   size_t byte_count = 0;
   for (const pb::Chunk& chunk : request.chunks()) {
@@ -72,19 +72,19 @@ Transport::Reply BlobService::append_chunks(std::string request_bytes) {
     queued_bytes_ -= byte_count;
     if (status) appended_bytes_ += byte_count;
   }
-  response.set_map_version(replica_.get_placement().get_version());
-  *response.mutable_uncounted_groups() = to_group_indexes(replica_.get_uncounted_groups());
-  *response.mutable_waiting_groups() = to_group_indexes(replica_.get_waiting_groups());
+  response.set_map_version(replica_.placement.get_version());
+  *response.mutable_uncounted_groups() = to_group_indexes(replica_.trust.get_uncounted_groups());
+  *response.mutable_waiting_groups() = to_group_indexes(replica_.peers.waiting_groups);
   *response.mutable_process_numbers() = replica_.list_process_numbers(groups);
-  response.set_is_slow(replica_.is_slow());
-  response.set_is_low_on_space(replica_.get_disk_state().free_bytes <
+  response.set_is_slow(replica_.disk.is_slow());
+  response.set_is_low_on_space(replica_.disk.get_state().free_bytes <
                                replica_.options.get_low_space_bytes());
   co_return make_response(status, response.SerializeAsString());
 }
 
 Future<Result<pb::TakeStateResponse>> BlobService::fence_take(pb::FenceRequest request) {
   const TakeId take_id = to_take_id(request.take());
-  const uint64_t incarnation = replica_.get_incarnation();
+  const uint64_t incarnation = replica_.disk.get_incarnation();
   const auto write_fence = [&](DiskTransaction& transaction) {
     apply_fence(transaction, take_id, request.seal_id(), request.freezes_take());
   };
@@ -103,9 +103,9 @@ Future<Result<pb::TakeStateResponse>> BlobService::list_take_blobs(pb::ListBlobs
   const TakeId take_id = to_take_id(request.take());
   pb::TakeStateResponse response;
   response.set_trust(
-      replica_.get_group_trust(get_group_index(take_id.room_id), Comparison::kBlobs));
-  response.set_is_full(replica_.is_full());
-  response.set_revision_floor(replica_.get_revision_floor());
+      replica_.trust.get_group_trust(get_group_index(take_id.room_id), Comparison::kBlobs));
+  response.set_is_full(replica_.disk.is_full());
+  response.set_revision_floor(replica_.metadata.get_revision_floor());
   const auto list_keys = [&](DiskReader& reader) {
     *response.mutable_state() = read_state(reader, take_id);
     *response.mutable_blobs() = encode_blob_runs(
@@ -131,7 +131,7 @@ Future<Result<pb::FetchBlobsResponse>> BlobService::fetch_blobs(pb::FetchBlobsRe
     *response.mutable_state() = read_state(reader, take_id);
   };
   const Status status = co_await replica_.run_read(read_blobs);
-  response.set_has_quarantined_files(replica_.get_disk_state().has_quarantined_files);
+  response.set_has_quarantined_files(replica_.disk.get_state().has_quarantined_files);
   co_return make_response(status, std::move(response));
 }
 

@@ -1,6 +1,6 @@
 #include "store/replica/change_feed.h"
 
-#include "store/replica/repairer.h"
+#include "store/replica/take_visitor.h"
 
 namespace cuckoo::store {
 namespace {
@@ -59,7 +59,7 @@ Detached ChangeFeed::confirm_removals_periodically() {
     co_await replica_.environment.scheduler.sleep_for(kConfirmationInterval);
     if (!replica_.is_loaded()) continue;
     std::ignore =
-        co_await confirm_removals(replica_.get_held_groups() & ~replica_.get_waiting_groups());
+        co_await confirm_removals(replica_.get_held_groups() & ~replica_.peers.waiting_groups);
   }
 }
 
@@ -72,32 +72,32 @@ Future<Result<pb::WriteResponse>> ChangeFeed::merge_state(pb::MergeStateRequest 
   const RoomId room_id = request.state().take().room_id();
   Status status = replica_.check_epoch(room_id, request.group_epoch());
   if (status) status = co_await publish_state(request.state());
-  if (status) status = replica_.check_counted(room_id);
+  if (status) status = replica_.trust.check_counted(room_id);
   pb::WriteResponse response;
   *response.mutable_process_numbers() = replica_.list_process_numbers(room_id);
   co_return make_response(status, std::move(response));
 }
 
 Future<Result<pb::PollChangesResponse>> ChangeFeed::poll_changes(pb::PollChangesRequest request) {
-  replica_.observe_disk_version(request.disk_version());
-  replica_.merge_process_numbers(request.process_numbers());
-  if (!replica_.is_metadata_current())
+  replica_.trust.observe_disk_version(request.disk_version());
+  replica_.trust.merge_process_numbers(request.process_numbers());
+  if (!replica_.metadata.is_current())
     co_return Error{ErrorCode::kUnavailable, "the store is opening its files"};
   pb::PollChangesResponse response;
-  *response.mutable_process_numbers() = replica_.get_processes().get_numbers();
-  if (const auto version = replica_.get_disk_version()) *response.mutable_disk_version() = *version;
-  response.set_trust(replica_.get_trust());
+  *response.mutable_process_numbers() = replica_.processes.get_numbers();
+  if (const auto version = replica_.trust.get_disk_version()) *response.mutable_disk_version() = *version;
+  response.set_trust(replica_.trust.get_trust());
   *response.mutable_verified_groups() =
-      to_group_indexes(replica_.get_trust_state().get_verified_groups(Comparison::kBlobs));
-  response.set_map_version(replica_.get_placement().get_version());
-  response.set_incarnation(replica_.get_incarnation());
+      to_group_indexes(replica_.trust.get_state().get_verified_groups(Comparison::kBlobs));
+  response.set_map_version(replica_.placement.get_version());
+  response.set_incarnation(replica_.disk.get_incarnation());
   response.set_cursor(first_cursor_ + changes_.size());
   response.set_retention_cutoff_unix_ms(get_retention_cutoff_unix_ms());
   if (response.trust() == pb::TRUST_VERIFIED) {
     response.set_verified_duration_ms(
-        (replica_.environment.scheduler.now() - replica_.get_verification_time()) / 1ms);
+        (replica_.environment.scheduler.now() - replica_.trust.get_verification_time()) / 1ms);
   }
-  response.set_revision_floor(replica_.get_revision_floor());
+  response.set_revision_floor(replica_.metadata.get_revision_floor());
   response.set_is_disconnected_from_etcd(!directory_.is_connected());
   response.set_has_gap(request.incarnation() != response.incarnation() ||
                        request.cursor() < first_cursor_ || request.cursor() > response.cursor());

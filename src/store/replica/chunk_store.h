@@ -55,9 +55,10 @@ class DiskTransaction : public DiskReader {
  public:
   virtual void write_record(std::string_view key, std::string_view value) = 0;
   virtual void delete_record(std::string_view key) = 0;
-  /// Has the earlier versions of take states, and the deleted keys of the user indexes, removed
-  /// from the disk soon afterwards.
-  virtual void purge_user_records() = 0;
+  /// Has data removed from the disk soon afterwards. If `prefix` is the key of a take state, that
+  /// is its earlier values. If it is the start of keys of a user index, those that are deleted. An
+  /// empty `prefix` stands for all of both. `prefix` itself stays on the disk for longer.
+  virtual void purge_records(std::string_view prefix) = 0;
   /// The bytes of a replaced or deleted blob are removed from the disk soon afterwards.
   virtual void write_blob(std::string_view key, std::string_view bytes) = 0;
   virtual void delete_blob(std::string_view key) = 0;

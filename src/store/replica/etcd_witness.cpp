@@ -13,7 +13,7 @@ constexpr Duration kWitnessPollInterval = 50ms;
 Future<Result<pb::EtcdWitness>> get_witness(Replica& replica, pb::EtcdWitnessRequest request) {
   if (!replica.is_loaded()) co_return make_no_map_error();
   const auto is_recorded = [&] {
-    const pb::EtcdWitness& witness = replica.get_synced_identity().etcd_witness();
+    const pb::EtcdWitness& witness = replica.metadata.get_synced_identity().etcd_witness();
     return witness.incarnation_id() == request.incarnation_id() &&
            witness.own_key_revision() >= request.recorded_revision();
   };
@@ -30,14 +30,14 @@ Future<Result<pb::EtcdWitness>> get_witness(Replica& replica, pb::EtcdWitnessReq
 /// Returns false until the disk has recorded the incarnation that the offer names.
 Future<bool> send_offer(Replica& replica, cluster::EtcdGuard::Collection collection) {
   cluster::EtcdGuard& guard = replica.environment.etcd_guard;
-  const uint64_t min_incarnation = replica.promise_incarnation(
+  const uint64_t min_incarnation = replica.metadata.promise_incarnation(
       std::max(collection.incarnation, guard.get_incarnation() + 1), collection.recovery_id);
-  const pb::DiskIdentity& synced = replica.get_synced_identity();
+  const pb::DiskIdentity& synced = replica.metadata.get_synced_identity();
   if (min_incarnation == 0 || synced.min_incarnation() < min_incarnation) co_return false;
   pb::RecoveryOffer offer;
   offer.set_min_incarnation(min_incarnation);
-  const MapPointer& map = replica.get_placement().get_map();
-  if (map && replica.get_trust() != pb::TRUST_EMPTY) offer.set_map(map->SerializeAsString());
+  const MapPointer& map = replica.placement.get_map();
+  if (map && replica.trust.get_trust() != pb::TRUST_EMPTY) offer.set_map(map->SerializeAsString());
   const cluster::Transaction write{
       .conditions = {{cluster::kClusterKey, collection.revision}},
       .puts = {{kRecoveryOfferPrefix + replica.node_id, offer.SerializeAsString()}}};

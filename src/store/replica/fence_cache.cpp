@@ -41,7 +41,7 @@ class FenceCache::ObservedTransaction final : public DiskTransaction {
   ScrubStep find_truncated_blobs(std::string_view cursor) override {
     return inner_.find_truncated_blobs(cursor);
   }
-  void purge_user_records() override { inner_.purge_user_records(); }
+  void purge_records(std::string_view prefix) override { inner_.purge_records(prefix); }
   void write_blob(std::string_view key, std::string_view bytes) override {
     inner_.write_blob(key, bytes);
   }

@@ -16,7 +16,7 @@ Future<Result<pb::WriteResponse>> FenceService::write_fence(pb::WriteCaptureFenc
   if (status) status = co_await replica_.run_write(merge_state);
   if (status) status = replica_.check_epoch(take_id.room_id, request.group_epoch());
   // Until a new replica counts, two former ones can still answer reads under the earlier epoch.
-  if (status) status = replica_.check_counted(take_id.room_id);
+  if (status) status = replica_.trust.check_counted(take_id.room_id);
   pb::WriteResponse response;
   *response.mutable_process_numbers() = replica_.list_process_numbers(take_id.room_id);
   co_return make_response(status, std::move(response));
@@ -25,7 +25,7 @@ Future<Result<pb::WriteResponse>> FenceService::write_fence(pb::WriteCaptureFenc
 Future<Result<pb::ReadCaptureFencesResponse>> FenceService::read_fences(
     pb::ReadCaptureFencesRequest request) {
   pb::ReadCaptureFencesResponse response;
-  const GroupSet counted_groups = replica_.get_current_groups() & ~replica_.get_uncounted_groups();
+  const GroupSet counted_groups = replica_.get_current_groups() & ~replica_.trust.get_uncounted_groups();
   GroupSet groups;
   std::vector<int> uncached_indexes;
   for (const auto& query : request.entries()) {

@@ -99,7 +99,7 @@ bool PlacementController::update_leadership() {
     }
     has_predecessor = true;
     const std::string address = make_store_address(node_id, node.rpc_address());
-    if (replica_.get_unresponsive_addresses().contains(address)) continue;
+    if (replica_.peers.unresponsive_addresses.contains(address)) continue;
     // While etcd is down every store is disconnected, and none is a better leader.
     if (!directory_.is_connected() || !synchronizer_.is_peer_disconnected_from_etcd(node_id)) break;
   }
@@ -112,7 +112,7 @@ Detached PlacementController::control_placement() {
   for (bool has_map = false;;) {
     co_await environment_.scheduler.sleep_for(has_map ? kControlInterval : kBootstrapInterval);
     if (!update_leadership()) continue;
-    const MapPointer own_map = replica_.get_placement().get_map();
+    const MapPointer own_map = replica_.placement.get_map();
     const auto snapshot = co_await read_placement_snapshot(environment_.key_value_store);
     if (!snapshot) continue;
     const bool has_new_store = observe_reports(*snapshot);

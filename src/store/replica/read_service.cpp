@@ -52,8 +52,8 @@ BlobKeys fill_stem_page(DiskReader& reader, const pb::ReadStemRequest& request,
 
 }  // namespace
 
-ReadService::ReadService(Replica& replica, Repairer& repairer, ChangeFeed& change_feed)
-    : replica_(replica), repairer_(repairer), change_feed_(change_feed) {
+ReadService::ReadService(Replica& replica, BlobCopier& copier, ChangeFeed& change_feed)
+    : replica_(replica), copier_(copier), change_feed_(change_feed) {
   replica.add_handler(*this, &ReadService::get_placement_map);
   replica.add_handler(*this, &ReadService::get_take_state);
   replica.add_handler(*this, &ReadService::list_finished_takes);
@@ -63,16 +63,16 @@ ReadService::ReadService(Replica& replica, Repairer& repairer, ChangeFeed& chang
 }
 
 Future<Result<pb::PlacementMap>> ReadService::get_placement_map(pb::PlacementMapRequest) {
-  co_return *replica_.get_placement().get_map();
+  co_return *replica_.placement.get_map();
 }
 
 Future<Result<pb::TakeStateResponse>> ReadService::get_take_state(pb::TakeStateRequest request) {
   pb::TakeStateResponse response;
   response.set_trust(
-      replica_.get_group_trust(get_group_index(request.take().room_id()), Comparison::kStates));
+      replica_.trust.get_group_trust(get_group_index(request.take().room_id()), Comparison::kStates));
   const Scheduler& scheduler = replica_.environment.scheduler;
   response.set_disk_open_unix_ms(
-      to_unix_ms(scheduler.get_wall_time() - (scheduler.now() - replica_.get_disk_open_time())));
+      to_unix_ms(scheduler.get_wall_time() - (scheduler.now() - replica_.disk.get_open_time())));
   const auto read_record = [&](DiskReader& reader) {
     // Read first, so that a take which is sealed meanwhile is not missed by both reads.
     response.set_has_open_take(
@@ -92,14 +92,14 @@ Future<Result<pb::ListTakesResponse>> ReadService::list_finished_takes(
     pb::ListTakesRequest request) {
   request.set_limit(std::min<uint32_t>(request.limit(), kMaxTakesPerPage));
   pb::ListTakesResponse response;
-  response.set_trust(replica_.get_trust());
+  response.set_trust(replica_.trust.get_trust());
   *response.mutable_verified_groups() =
-      to_group_indexes(replica_.get_trust_state().get_verified_groups(Comparison::kStates));
+      to_group_indexes(replica_.trust.get_state().get_verified_groups(Comparison::kStates));
   const auto read_keys = [&](DiskReader& reader) {
     for (std::string& key : list_sort_keys(reader, request)) response.add_sort_keys(std::move(key));
     response.set_has_moved_takes(reader.read_record(kMovedTakesKey).has_value());
   };
-  const uint64_t incarnation = replica_.get_incarnation();
+  const uint64_t incarnation = replica_.disk.get_incarnation();
   Status status = co_await replica_.run_read(read_keys);
   if (response.has_moved_takes() && !request.lists_open_takes() && !request.lists_moved_takes())
     co_return make_no_archive_error();
@@ -108,9 +108,9 @@ Future<Result<pb::ListTakesResponse>> ReadService::list_finished_takes(
   if (request.user_hash().empty()) groups &= GroupSet().set(get_group_index(request.room_id()));
   if (status && !request.lists_open_takes())
     status = co_await change_feed_.confirm_removals(groups);
-  if (status) status = replica_.check_incarnation(incarnation);
+  if (status) status = replica_.disk.check_incarnation(incarnation);
   *response.mutable_process_numbers() = replica_.list_process_numbers(groups);
-  for (const pb::PlacementGroup& group : replica_.get_placement().get_map()->groups()) {
+  for (const pb::PlacementGroup& group : replica_.placement.get_map()->groups()) {
     if (group.epoch() <= request.map_version()) continue;
     co_return Error{ErrorCode::kConflict, "a placement group has moved since map_version"};
   }
@@ -162,8 +162,7 @@ Future<Status> ReadService::read_with_repair(
       status = co_await caller.write_state(state);
     }
     if (status && !is_state_current) continue;
-    if (status)
-      status = co_await repairer_.restore_blobs(take_id, missing_keys, CopyPurpose::kRead);
+    if (status) status = co_await copier_.restore_blobs(take_id, missing_keys, CopyPurpose::kRead);
     if (!status || missing_keys.empty()) co_return status;
   }
   co_return Error{ErrorCode::kUnavailable, "the take keeps changing during the read"};

@@ -1,14 +1,14 @@
 #pragma once
 
+#include "store/replica/blob_copier.h"
 #include "store/replica/change_feed.h"
-#include "store/replica/repairer.h"
 
 namespace cuckoo::store {
 
 /// Serves StoreClient's reads. A blob that is missing or corrupt here is first copied from a peer.
 class ReadService {
  public:
-  ReadService(Replica& replica, Repairer& repairer, ChangeFeed& change_feed);
+  ReadService(Replica& replica, BlobCopier& copier, ChangeFeed& change_feed);
 
  private:
   Future<Result<pb::PlacementMap>> get_placement_map(pb::PlacementMapRequest request);
@@ -23,7 +23,7 @@ class ReadService {
                                   std::function<BlobKeys(DiskReader&, SealedTake&)> job);
 
   Replica& replica_;
-  Repairer& repairer_;
+  BlobCopier& copier_;
   ChangeFeed& change_feed_;
 };
 

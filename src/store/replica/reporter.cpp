@@ -31,9 +31,9 @@ void count_takes(DiskReader& reader, pb::StoreReport& report) {
 
 }  // namespace
 
-Reporter::Reporter(Replica& replica, const Repairer& repairer, const Synchronizer& synchronizer,
+Reporter::Reporter(Replica& replica, const BlobCopier& copier, const Synchronizer& synchronizer,
                    const pb::NodeRecord& self)
-    : replica_(replica), repairer_(repairer), synchronizer_(synchronizer) {
+    : replica_(replica), copier_(copier), synchronizer_(synchronizer) {
   report_.mutable_store()->set_node_id(self.id());
   report_.mutable_store()->set_address(make_store_address(self.id(), self.rpc_address()));
   report_.mutable_store()->set_rack(self.rack());
@@ -59,10 +59,10 @@ Detached Reporter::report_periodically() {
       }
     }
     // The generation advances only while the disk syncs, so a failing disk makes the store absent.
-    if (replica_.get_synced_identity().generation() == 0) continue;
+    if (replica_.metadata.get_synced_identity().generation() == 0) continue;
     // The metrics and the quarantine need this while etcd is unreachable too.
     const Status status = co_await update_report();
-    const PlacementCache& placement = replica_.get_placement();
+    const PlacementCache& placement = replica_.placement;
     if (!status || !revision || !placement.has_read_etcd() || placement.is_foreign()) continue;
     // The report makes the map point to this process, so it must not replace an unread one.
     const cluster::Transaction update{.conditions = {{key, *revision}},
@@ -76,8 +76,8 @@ Detached Reporter::report_periodically() {
 void Reporter::check_last_report(const cluster::KeyValue& entry) {
   pb::StoreReport report;
   if (entry.revision == 0 || !report.ParseFromString(entry.value)) return;
-  const bool is_empty = replica_.get_trust() == pb::TRUST_EMPTY;
-  replica_.observe_disk_version(report.disk_version());
+  const bool is_empty = replica_.trust.get_trust() == pb::TRUST_EMPTY;
+  replica_.trust.observe_disk_version(report.disk_version());
   if (is_empty) {
     log_warning(
         "store {} has run before, but its data_dir is empty: it waits for its peers' copies. "
@@ -88,26 +88,26 @@ void Reporter::check_last_report(const cluster::KeyValue& entry) {
 
 Future<Status> Reporter::update_report() {
   pb::StoreReport report = report_;
-  const DiskState disk = replica_.get_disk_state();
+  const DiskState disk = replica_.disk.get_state();
   report.mutable_store()->set_weight(static_cast<uint32_t>(disk.capacity_bytes >> 30));
   report.set_free_bytes(disk.free_bytes);
   report.set_capacity_bytes(disk.capacity_bytes);
   report.set_has_quarantined_files(disk.has_quarantined_files);
-  report.set_trust(replica_.get_trust());
-  report.set_incarnation(replica_.get_incarnation());
-  report.set_process_number(replica_.get_processes().get_number(replica_.node_id));
+  report.set_trust(replica_.trust.get_trust());
+  report.set_incarnation(replica_.disk.get_incarnation());
+  report.set_process_number(replica_.processes.get_number(replica_.node_id));
   report.clear_disk_version();
-  if (const auto version = replica_.get_disk_version()) *report.mutable_disk_version() = *version;
+  if (const auto version = replica_.trust.get_disk_version()) *report.mutable_disk_version() = *version;
   const auto& waiting_counts = synchronizer_.get_waiting_group_counts();
   *report.mutable_waiting_group_counts() = {waiting_counts.begin(), waiting_counts.end()};
-  report.set_disk_id(replica_.get_synced_identity().disk_id());
-  report.set_generation(replica_.get_synced_identity().generation());
-  report.set_map_version(replica_.get_placement().get_version());
-  report.set_repaired_bytes(repairer_.get_copied_bytes());
-  const std::set<std::string>& addresses = replica_.get_unresponsive_addresses();
+  report.set_disk_id(replica_.metadata.get_synced_identity().disk_id());
+  report.set_generation(replica_.metadata.get_synced_identity().generation());
+  report.set_map_version(replica_.placement.get_version());
+  report.set_repaired_bytes(copier_.get_copied_bytes());
+  const std::set<std::string>& addresses = replica_.peers.unresponsive_addresses;
   report.mutable_unresponsive_addresses()->Assign(addresses.begin(), addresses.end());
   report.clear_silence_durations_ms();
-  if (const MapPointer& map = replica_.get_placement().get_map()) {
+  if (const MapPointer& map = replica_.placement.get_map()) {
     for (const pb::PlacedStore& store : map->stores()) {
       const std::optional<Time> answer_time = synchronizer_.find_last_answer_time(store);
       if (answer_time && addresses.contains(store.address())) {
@@ -120,17 +120,17 @@ Future<Status> Reporter::update_report() {
     }
   }
   // Taken before the count, which then covers every take that the synchronization marked.
-  *report.mutable_unsynchronized_groups() = to_group_indexes(replica_.get_unsynchronized_groups());
+  *report.mutable_unsynchronized_groups() = to_group_indexes(replica_.trust.get_unsynchronized_groups());
   const auto count = [&](DiskReader& reader) { count_takes(reader, report); };
   const Status status = co_await replica_.run_read(count);
   if (!status) co_return status;
   const bool is_rebuilt = report.trust() == pb::TRUST_VERIFIED &&
                           report.unsynchronized_groups().empty() &&
                           report.incomplete_take_count() == 0;
-  const uint64_t compared_id = replica_.get_synced_identity().compared_quarantine_id();
+  const uint64_t compared_id = replica_.metadata.get_synced_identity().compared_quarantine_id();
   if (disk.has_quarantined_files && is_rebuilt && compared_id != 0 &&
-      replica_.check_incarnation(report.incarnation()))
-    replica_.delete_quarantined_files(compared_id);
+      replica_.disk.check_incarnation(report.incarnation()))
+    replica_.metadata.delete_quarantined_files(compared_id);
   report_ = std::move(report);
   co_return status;
 }

@@ -7,7 +7,7 @@ namespace cuckoo::store {
 /// Publishes this store's pb::StoreReport.
 class Reporter {
  public:
-  Reporter(Replica& replica, const Repairer& repairer, const Synchronizer& synchronizer,
+  Reporter(Replica& replica, const BlobCopier& copier, const Synchronizer& synchronizer,
            const pb::NodeRecord& self);
 
   [[nodiscard]] const pb::StoreReport& get_last_report() const { return report_; }
@@ -19,7 +19,7 @@ class Reporter {
   Future<Status> update_report();
 
   Replica& replica_;
-  const Repairer& repairer_;
+  const BlobCopier& copier_;
   const Synchronizer& synchronizer_;
   pb::StoreReport report_;
 };

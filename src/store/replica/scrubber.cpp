@@ -2,6 +2,7 @@
 
 #include "base/log.h"
 #include "store/client/concurrency.h"
+#include "store/replica/take_visitor.h"
 
 namespace cuckoo::store {
 namespace {
@@ -69,7 +70,7 @@ Future<> Scrubber::charge_bytes(size_t byte_count) {
     const uint64_t initial_bytes = blob_service_.get_appended_bytes();
     co_await replica_.environment.scheduler.sleep_for(kBudgetInterval);
     budget_bytes_ += replica_.options.scrub_bytes_per_second * to_seconds(kBudgetInterval);
-    if (replica_.is_slow()) continue;
+    if (replica_.disk.is_slow()) continue;
     budget_bytes_ += static_cast<double>(kScrubbedBytesPerAppendedByte *
                                          (blob_service_.get_appended_bytes() - initial_bytes));
   }

@@ -3,6 +3,7 @@
 #include "base/log.h"
 #include "cluster/feed_events.h"
 #include "cluster/keys.h"
+#include "store/replica/proposal_service.h"
 
 namespace cuckoo::store {
 namespace {
@@ -10,18 +11,12 @@ namespace {
 constexpr size_t kMaxConcurrentSeals = 256;
 /// A round that finds another attempt's winner in the key commits that one instead.
 constexpr int kMaxSealRounds = 3;
-/// The low bits of a seal id, which tell those of one millisecond apart.
-constexpr int kSealIdSuffixBits = 20;
-
-Error make_contention_error() {
-  return {ErrorCode::kUnavailable, "another store is finishing the take"};
-}
 
 bool reaches_write_quorum(Replica& replica, RoomId room_id) {
-  const pb::PlacementMap& map = *replica.get_placement().get_map();
+  const pb::PlacementMap& map = *replica.placement.get_map();
   const size_t count =
       std::ranges::count_if(get_replicas(get_group(map, room_id)), [&](StoreIndex index) {
-        return !replica.get_unresponsive_addresses().contains(map.stores(index).address());
+        return !replica.peers.unresponsive_addresses.contains(map.stores(index).address());
       });
   return count >= kWriteQuorum;
 }
@@ -62,9 +57,9 @@ void log_stems_without_user(const pb::Manifest& manifest, const pb::TakeState& s
 
 }  // namespace
 
-Sealer::Sealer(Replica& replica, Repairer& repairer) : replica_(replica), repairer_(repairer) {
+Sealer::Sealer(Replica& replica, BlobCopier& copier)
+    : replica_(replica), loader_(replica, copier), assembler_(replica, copier) {
   replica.add_handler(*this, &Sealer::handle_seal_request);
-  replica.add_handler(*this, &Sealer::accept_proposal);
   replica.add_handler(*this, &Sealer::finalize_take);
 }
 
@@ -109,7 +104,7 @@ Future<Status> Sealer::attempt_seal(TakeId take_id, WriterDeclaration declaratio
   // another has won therefore finds the winner either in the key or on the replicas.
   const std::string key = kSealPrefix + format_take_id(take_id);
   for (int round = 0; round < kMaxSealRounds; ++round) {
-    Result<SealKey> seal_key = co_await open_seal_key(key);
+    Result<SealKey> seal_key = co_await seal_keys_.open_key(key);
     if (!seal_key) co_return seal_key.error();
     Result<Decision> decision = Decision{seal_key->state, true};
     if (is_open(seal_key->state))
@@ -121,115 +116,11 @@ Future<Status> Sealer::attempt_seal(TakeId take_id, WriterDeclaration declaratio
     const Status status = co_await caller.write_state(decision->state);
     if (!status) co_return status;
     ++sealed_take_count_;
-    Future<> deletion = delete_seal_key(*seal_key, decision->state);
+    Future<> deletion = seal_keys_.delete_key(*seal_key, decision->state);
     if (!decision->is_inherited) co_return Status();
     co_await deletion;
   }
   co_return make_contention_error();
-}
-
-Future<> Sealer::delete_seal_key(SealKey seal_key, pb::TakeState state) {
-  // The condition protects the decision of a later revision. If this fails, the next attempt or a
-  // sweep repeats it.
-  cluster::Transaction deletion{.conditions = {{seal_key.name, seal_key.revision}},
-                                .deletes = {seal_key.name}};
-  if (state.revision() > 1) {
-    const Status status = co_await cluster::add_revision_event(
-        replica_.environment.key_value_store, to_take_id(state.take()), state.revision(),
-        replica_.environment.scheduler.get_wall_time(), deletion);
-    if (!status) co_return {};
-  }
-  std::ignore = co_await replica_.environment.key_value_store.commit(deletion);
-  co_return {};
-}
-
-uint64_t Sealer::create_seal_id(uint64_t highest_seal_id) {
-  const uint64_t unix_ms =
-      std::max<int64_t>(to_unix_ms(replica_.environment.scheduler.get_wall_time()), 0);
-  const uint64_t suffix =
-      (replica_.get_incarnation() + ++opened_key_count_) % (uint64_t{1} << kSealIdSuffixBits);
-  return std::max(unix_ms, (highest_seal_id >> kSealIdSuffixBits) + 1) << kSealIdSuffixBits |
-         suffix;
-}
-
-Future<Result<Sealer::SealKey>> Sealer::open_seal_key(std::string name) {
-  SealKey seal_key{name};
-  seal_key.state.mutable_proposal()->set_seal_id(create_seal_id(0));
-  // The sweep of stale seals deletes a key that is created late.
-  const cluster::Transaction creation{.is_late_creation_safe = true};
-  const Status status = co_await update_seal_key(seal_key, creation);
-  if (status) co_return seal_key;
-  if (!status.has_error(ErrorCode::kConflict)) co_return status.error();
-  const auto entry = co_await replica_.environment.key_value_store.get(name);
-  if (!entry) co_return entry.error();
-  if (entry->revision == 0) co_return co_await open_seal_key(name);
-  seal_key.revision = entry->revision;
-  if (!entry->value.empty() && !seal_key.state.ParseFromString(entry->value))
-    seal_key.state.Clear();
-  co_return seal_key;
-}
-
-Future<Status> Sealer::update_seal_key(SealKey& seal_key, cluster::Transaction transaction) {
-  transaction.conditions.push_back({seal_key.name, seal_key.revision});
-  transaction.puts.insert(transaction.puts.begin(),
-                          {seal_key.name, seal_key.state.SerializeAsString()});
-  const auto revision = co_await replica_.environment.key_value_store.commit(transaction);
-  if (!revision) co_return revision.error();
-  seal_key.revision = *revision;
-  seal_key.is_owned = true;
-  co_return Status();
-}
-
-Future<Result<SealedTake>> Sealer::load_manifest(TakeId take_id, uint64_t manifest_id) {
-  std::optional<SealedTake> sealed;
-  const auto read_own_copy = [&](DiskReader& reader) {
-    sealed = read_manifest(reader, take_id, manifest_id);
-  };
-  Status status = co_await replica_.run_read(read_own_copy);
-  if (status && !sealed) {
-    const BlobKeys manifest_keys(1, make_manifest_key(manifest_id));
-    status = co_await repairer_.restore_blobs(take_id, manifest_keys, CopyPurpose::kSeal);
-    if (status) status = co_await replica_.run_read(read_own_copy);
-  }
-  if (!status) co_return status.error();
-  if (!sealed) co_return Error{ErrorCode::kUnavailable, "a copied manifest is missing"};
-  co_return std::move(*sealed);
-}
-
-Future<Result<SealedTake>> Sealer::load_proposal(pb::TakeState state) {
-  const TakeId take_id = to_take_id(state.take());
-  Result<SealedTake> sealed = co_await load_manifest(take_id, state.proposal().manifest_id());
-  if (!sealed) co_return sealed;
-  BlobKeys missing_keys;
-  const auto verify_new_chunks = [&](DiskReader& reader) {
-    for (const BlobKey& key : sealed->chunk_keys) {
-      if (get_manifest_index(sealed->late_chunks, key) == sealed->manifest_index &&
-          !read_intact_blob(reader, take_id, key))
-        missing_keys.push_back(key);
-    }
-  };
-  Status status = co_await replica_.run_read(verify_new_chunks);
-  if (status) status = co_await repairer_.restore_blobs(take_id, missing_keys, CopyPurpose::kSeal);
-  co_return make_response(status, std::move(*sealed));
-}
-
-Future<Status> Sealer::load_base(pb::TakeState state, BlobKeys acknowledged_keys,
-                                 AssemblyInput& input) {
-  Result<SealedTake> base = co_await load_manifest(input.take_id, state.manifest_id());
-  if (!base) co_return base.error();
-  input.base = std::move(*base);
-  BlobKeys own_keys;
-  const auto list_own_keys = [&](DiskReader& reader) {
-    own_keys = list_unreferenced_blobs(reader, state);
-  };
-  const Status status = co_await replica_.run_read(list_own_keys);
-  if (!status) co_return status;
-  erase_members(input.base->manifest, input.erased_member_ids);
-  input.base_manifest_id = state.manifest_id();
-  acknowledged_keys = subtract_keys(acknowledged_keys, input.base->lost_keys);
-  input.new_keys = subtract_keys(
-      unite_keys(unite_keys(input.new_keys, own_keys), acknowledged_keys), input.base->chunk_keys);
-  co_return status;
 }
 
 Future<Result<Sealer::Decision>> Sealer::choose_manifest(TakeId take_id, SealKey& seal_key,
@@ -247,7 +138,8 @@ Future<Result<Sealer::Decision>> Sealer::choose_manifest(TakeId take_id, SealKey
   input.erased_member_ids.assign(previous.erased_member_ids().begin(),
                                  previous.erased_member_ids().end());
   if (is_readable(previous)) {
-    const Status status = co_await load_base(previous, declaration.acknowledged_keys, input);
+    const Status status =
+        co_await loader_.load_base(previous, declaration.acknowledged_keys, input);
     if (!status) co_return status.error();
   } else {
     input.new_keys = unite_keys(input.new_keys, declaration.acknowledged_keys);
@@ -262,7 +154,7 @@ Future<Result<Sealer::Decision>> Sealer::choose_manifest(TakeId take_id, SealKey
       (proposal.seal_id() != seal_key.state.proposal().seal_id() || proposal.is_inherited() ||
        proposal.ballot() > seal_key.revision)) {
     proposal.set_is_inherited(true);
-    const Result<SealedTake> sealed = co_await load_proposal(previous);
+    const Result<SealedTake> sealed = co_await loader_.load_proposal(previous);
     // Below the floor, a rollback can have hidden another winner with the same number.
     if (sealed && sealed->manifest_index >= input.get_min_number(sealed->manifest)) {
       const Result<pb::TakeState> state =
@@ -302,7 +194,7 @@ Future<Result<pb::TakeState>> Sealer::decide_manifest(const FencedTake& fenced,
     // has less left to do than the next one that could defeat it.
     Status status = co_await propose_manifest(fenced, sealed, proposal);
     const cluster::Transaction takeover;
-    if (status) status = co_await update_seal_key(seal_key, takeover);
+    if (status) status = co_await seal_keys_.update_key(seal_key, takeover);
     if (!status) co_return status.error();
   }
   proposal.set_ballot(seal_key.revision);
@@ -326,7 +218,7 @@ Future<Result<pb::TakeState>> Sealer::decide_manifest(const FencedTake& fenced,
   cluster::Transaction decision;
   if (is_readable(previous) && state.revision() > get_revision(previous))
     decision.puts.push_back({cluster::get_revision_key(take_id, state.revision()), ""});
-  status = co_await update_seal_key(seal_key, decision);
+  status = co_await seal_keys_.update_key(seal_key, decision);
   co_return make_response(status, std::move(state));
 }
 
@@ -336,9 +228,10 @@ Future<Result<Sealer::FencedTake>> Sealer::fence_with_highest_id(TakeId take_id,
     const uint64_t seal_id = seal_key.state.proposal().seal_id();
     Result<FencedTake> fenced = co_await fence_replicas(take_id, seal_id, freezes_take);
     if (!fenced || fenced->state.fenced_seal_id() <= seal_id) co_return fenced;
-    seal_key.state.mutable_proposal()->set_seal_id(create_seal_id(fenced->state.fenced_seal_id()));
+    seal_key.state.mutable_proposal()->set_seal_id(
+        seal_keys_.create_seal_id(fenced->state.fenced_seal_id()));
     const cluster::Transaction takeover;
-    const Status status = co_await update_seal_key(seal_key, takeover);
+    const Status status = co_await seal_keys_.update_key(seal_key, takeover);
     if (!status) co_return status.error();
   }
   co_return make_contention_error();
@@ -388,45 +281,6 @@ Future<Status> Sealer::propose_manifest(const FencedTake& fenced, const SealedTa
   if (status || !fenced.has_full_replica) co_return status;
   request.set_spares_full_stores(false);
   co_return co_await caller.write_to_quorum(take_id.room_id, request);
-}
-
-Future<Result<pb::WriteResponse>> Sealer::accept_proposal(pb::ProposeRequest request) {
-  const TakeId take_id = to_take_id(request.take());
-  const auto sealed = parse_manifest_blob(request.manifest_blob(), take_id, request.manifest_id());
-  if (!sealed) co_return Error{ErrorCode::kInvalidArgument, "manifest_blob is malformed"};
-  *request.mutable_state()->mutable_take() = request.take();
-  const bool can_copy = !request.spares_full_stores() || !replica_.is_full();
-  BlobKeys missing_keys;
-  const uint64_t seal_id = request.state().fenced_seal_id();
-  bool is_outranked = false;
-  const auto merge_state = [&](DiskTransaction& transaction) {
-    is_outranked = seal_id != 0 && read_state(transaction, take_id).fenced_seal_id() > seal_id;
-    if (!is_outranked) apply_state(transaction, request.state());
-  };
-  const auto write_manifest = [&](DiskTransaction& transaction) {
-    const pb::TakeState state = apply_fence(transaction, take_id, seal_id);
-    if (state.is_deleted()) return;
-    missing_keys = subtract_keys(sealed->list_referenced_keys(), list_blobs(transaction, take_id));
-    if (!missing_keys.empty() && !can_copy) return;
-    write_take_blob(transaction, state, make_manifest_key(request.manifest_id()),
-                    request.manifest_blob());
-    if (missing_keys.empty()) merge_state(transaction);
-  };
-  const uint64_t incarnation = replica_.get_incarnation();
-  Status status = replica_.check_epoch(take_id.room_id, request.group_epoch());
-  if (status) status = replica_.check_counted(take_id.room_id);
-  if (status) status = co_await replica_.run_write(write_manifest);
-  if (status && !missing_keys.empty()) {
-    if (!can_copy) co_return Error{ErrorCode::kNoCapacity, "the store's disk is full"};
-    status = co_await repairer_.restore_blobs(take_id, missing_keys, CopyPurpose::kSeal);
-    if (status) status = co_await replica_.run_write(merge_state);
-  }
-  if (status)
-    status = replica_.check_unchanged(incarnation, take_id.room_id, request.group_epoch());
-  if (status && is_outranked) co_return make_contention_error();
-  pb::WriteResponse response;
-  *response.mutable_process_numbers() = replica_.list_process_numbers(take_id.room_id);
-  co_return make_response(status, std::move(response));
 }
 
 }  // namespace cuckoo::store

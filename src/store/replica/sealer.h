@@ -1,6 +1,7 @@
 #pragma once
 
-#include "store/replica/take_assembler.h"
+#include "store/replica/manifest_loader.h"
+#include "store/replica/seal_keys.h"
 
 namespace cuckoo::store {
 
@@ -15,7 +16,7 @@ struct WriterDeclaration {
 /// Finishes takes and revises finished ones. The protocol is described in docs/take-store.md.
 class Sealer {
  public:
-  Sealer(Replica& replica, Repairer& repairer);
+  Sealer(Replica& replica, BlobCopier& copier);
 
   /// Makes one attempt to give the take a manifest that covers `declaration`, this store's chunks
   /// and those of a quorum. Waits for an attempt that is in progress, and fails if that does.
@@ -33,16 +34,6 @@ class Sealer {
     uint32_t revision_floor = 0;
   };
 
-  /// The take's key in etcd, as this attempt last read or wrote it.
-  struct SealKey {
-    std::string name;
-    cluster::Revision revision = 0;
-    /// The winner. Before the decision, it has only proposal.seal_id.
-    pb::TakeState state;
-    /// This attempt wrote `revision`, so no other one proposes with that ballot.
-    bool is_owned = false;
-  };
-
   struct Decision {
     pb::TakeState state;
     /// An earlier attempt built the manifest, so it may not cover this one's declaration.
@@ -51,24 +42,12 @@ class Sealer {
 
   Future<Result<pb::Empty>> handle_seal_request(pb::SealRequest request);
   Future<Result<pb::Empty>> finalize_take(pb::FinalizeTakeRequest request);
-  Future<Result<pb::WriteResponse>> accept_proposal(pb::ProposeRequest request);
 
   Future<Status> attempt_seal(TakeId take_id, WriterDeclaration declaration);
-  Future<Result<SealKey>> open_seal_key(std::string name);
-  /// Writes seal_key.state and `transaction` unless the key has changed.
-  Future<Status> update_seal_key(SealKey& seal_key, cluster::Transaction transaction);
-  /// Exceeds `highest_seal_id`. It follows the wall clock, so that a later key's is rarely lower.
-  uint64_t create_seal_id(uint64_t highest_seal_id);
   Future<Result<FencedTake>> fence_replicas(TakeId take_id, uint64_t seal_id, bool freezes_take);
   /// Raises the key's seal id if a replica has been fenced with a higher one.
   Future<Result<FencedTake>> fence_with_highest_id(TakeId take_id, SealKey& seal_key,
                                                    bool freezes_take);
-  Future<Result<SealedTake>> load_manifest(TakeId take_id, uint64_t manifest_id);
-  /// Sets the base of `input`, and reduces its new_keys to those that the base lacks.
-  Future<Status> load_base(pb::TakeState state, BlobKeys acknowledged_keys, AssemblyInput& input);
-  /// Fails with kDataLoss if no store has the manifest of state.proposal() or one of its new
-  /// chunks.
-  Future<Result<SealedTake>> load_proposal(pb::TakeState state);
   /// Has two replicas store the manifest and its chunks, and record `proposal` if that has a
   /// ballot.
   Future<Status> propose_manifest(const FencedTake& fenced, const SealedTake& sealed,
@@ -81,15 +60,13 @@ class Sealer {
                                                     SealKey& seal_key);
   Future<Result<Decision>> choose_manifest(TakeId take_id, SealKey& seal_key,
                                            WriterDeclaration declaration);
-  /// Call it once two replicas have `state`.
-  Future<> delete_seal_key(SealKey seal_key, pb::TakeState state);
 
   Replica& replica_;
-  Repairer& repairer_;
-  TakeAssembler assembler_{replica_, repairer_};
+  SealKeys seal_keys_{replica_};
+  ManifestLoader loader_;
+  TakeAssembler assembler_;
   std::map<TakeId, std::vector<Promise<Status>>> attempts_;
   uint64_t sealed_take_count_ = 0;
-  uint64_t opened_key_count_ = 0;
 };
 
 }  // namespace cuckoo::store

@@ -35,12 +35,12 @@ ComparisonService::ComparisonService(Replica& replica) : replica_(replica) {
 
 Future<Result<pb::ListUnsealedResponse>> ComparisonService::list_unsealed_takes(
     pb::ListUnsealedRequest request) {
-  if (request.map_version() > replica_.get_placement().get_version())
+  if (request.map_version() > replica_.placement.get_version())
     co_return Error{ErrorCode::kConflict, "the store's placement map is older than map_version"};
-  if (!replica_.is_metadata_current())
+  if (!replica_.metadata.is_current())
     co_return Error{ErrorCode::kUnavailable, "the store is opening its files"};
   pb::ListUnsealedResponse response;
-  response.set_incarnation(replica_.get_incarnation());
+  response.set_incarnation(replica_.disk.get_incarnation());
   // An empty write job resolves after the writes that were accepted before it.
   const auto write_nothing = [](DiskTransaction&) {};
   Status status;
@@ -56,14 +56,14 @@ Future<Result<pb::ListUnsealedResponse>> ComparisonService::list_unsealed_takes(
     response.set_has_more(std::cmp_equal(response.takes_size(), query.limit));
   };
   if (status) status = co_await replica_.run_read(read_page);
-  if (status) status = replica_.check_incarnation(response.incarnation());
+  if (status) status = replica_.disk.check_incarnation(response.incarnation());
   co_return make_response(status, std::move(response));
 }
 
 Future<Result<pb::ListDigestsResponse>> ComparisonService::list_range_digests(
     pb::ListDigestsRequest request) {
   pb::ListDigestsResponse response;
-  response.set_incarnation(replica_.get_incarnation());
+  response.set_incarnation(replica_.disk.get_incarnation());
   const auto read_digests = [&](DiskReader& reader) {
     for (const std::string& prefix : request.prefixes())
       list_digests(reader, prefix, *response.mutable_digests());
@@ -77,7 +77,7 @@ Future<Result<pb::ListDigestsResponse>> ComparisonService::list_range_digests(
 Future<Result<pb::ScanStatesResponse>> ComparisonService::scan_states(
     pb::ScanStatesRequest request) {
   pb::ScanStatesResponse response;
-  response.set_incarnation(replica_.get_incarnation());
+  response.set_incarnation(replica_.disk.get_incarnation());
   const auto read_page = [&](DiskReader& reader) {
     auto& states = *response.mutable_states();
     for (const std::string& prefix : request.prefixes()) {

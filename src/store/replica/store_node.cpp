@@ -4,8 +4,11 @@
 #include "store/replica/archive_queue.h"
 #include "store/replica/etcd_witness.h"
 #include "store/replica/fence_service.h"
+#include "store/replica/offer_service.h"
 #include "store/replica/placement_controller.h"
+#include "store/replica/proposal_service.h"
 #include "store/replica/read_service.h"
+#include "store/replica/rebuilder.h"
 #include "store/replica/reporter.h"
 #include "store/replica/scrubber.h"
 #include "store/replica/sweeps.h"
@@ -22,7 +25,7 @@ class ReplicatedStoreNode final : public StoreNode {
         replica_(transport_.get_environment(), directory.get_self().id(), fence_cache_, options),
         change_feed_(replica_, directory),
         synchronizer_(replica_, repairer_),
-        reporter_(replica_, repairer_, synchronizer_, directory.get_self()),
+        reporter_(replica_, copier_, synchronizer_, directory.get_self()),
         placement_controller_(environment, directory, replica_, synchronizer_, options) {
     serve_as_etcd_witness(replica_);
     hand_off_takes(replica_, reporter_.get_last_report().store().address());
@@ -32,7 +35,7 @@ class ReplicatedStoreNode final : public StoreNode {
     delete_expired_takes(replica_, change_feed_, synchronizer_);
   }
 
-  [[nodiscard]] bool is_ready() const override { return replica_.is_ready(); }
+  [[nodiscard]] bool is_ready() const override { return replica_.trust.is_ready(); }
 
   void collect_metrics(Metrics& metrics) const override {
     const auto add_metric = [&](const char* name, const char* help, auto value) {
@@ -44,18 +47,18 @@ class ReplicatedStoreNode final : public StoreNode {
     add_metric("sealed_takes_total", "Seals that this store carried out.",
                sealer_.get_sealed_take_count());
     add_metric("repaired_bytes_total", "Bytes copied from other stores.",
-               repairer_.get_copied_bytes());
+               copier_.get_copied_bytes());
     add_metric("compared_states_total",
                "Take states fetched because their range's digest differed.",
                synchronizer_.get_compared_state_count());
     add_metric("corrupt_blobs_total", "Corrupt, truncated or unreadable blobs found.",
-               repairer_.get_corrupt_blob_count());
+               copier_.get_corrupt_blob_count());
     add_metric("scrub_passes_total", "Completed verifications of the whole disk.",
                scrubber_.get_pass_count());
     add_metric("incomplete_takes", "Finished takes that wait for repair, at most 100 per group.",
                report.incomplete_take_count());
     add_metric("trust", "-2: empty or older disk, 0: recovering, 2: verified.", report.trust());
-    if (const MapPointer& map = replica_.get_placement().get_map()) {
+    if (const MapPointer& map = replica_.placement.get_map()) {
       const std::map<std::string, uint32_t>& counts = synchronizer_.get_waiting_group_counts();
       for (const StoreIndex index : find_holders(*map, replica_.get_held_groups())) {
         const std::string& node_id = map->stores(index).node_id();
@@ -69,12 +72,12 @@ class ReplicatedStoreNode final : public StoreNode {
                "Groups verified in the last hour with one empty and one unverified replica.",
                synchronizer_.count_unproven_groups());
     add_metric("quarantined", "1 while a damaged-* directory keeps user erasures incomplete.",
-               replica_.get_disk_state().has_quarantined_files);
+               replica_.disk.get_state().has_quarantined_files);
     add_metric("groups", "Placement groups that write to this store.",
                replica_.get_current_groups().count());
-    add_metric("slow", "1 while syncs take longer than 400 ms.", replica_.is_slow());
-    add_metric("free_bytes", "Free space on the disk.", replica_.get_disk_state().free_bytes);
-    add_metric("capacity_bytes", "Size of the disk.", replica_.get_disk_state().capacity_bytes);
+    add_metric("slow", "1 while syncs take longer than 400 ms.", replica_.disk.is_slow());
+    add_metric("free_bytes", "Free space on the disk.", replica_.disk.get_state().free_bytes);
+    add_metric("capacity_bytes", "Size of the disk.", replica_.disk.get_state().capacity_bytes);
   }
 
  private:
@@ -86,11 +89,15 @@ class ReplicatedStoreNode final : public StoreNode {
   ChangeFeed change_feed_;
   ArchiveQueueService archive_queue_service_{replica_, change_feed_};
   ComparisonService comparison_service_{replica_};
-  Repairer repairer_{replica_};
+  BlobCopier copier_{replica_};
+  Repairer repairer_{replica_, copier_};
+  Rebuilder rebuilder_{replica_, copier_, repairer_};
+  OfferService offer_service_{replica_, repairer_};
   Scrubber scrubber_{replica_, repairer_, blob_service_};
   Synchronizer synchronizer_;
-  Sealer sealer_{replica_, repairer_};
-  ReadService read_service_{replica_, repairer_, change_feed_};
+  ProposalService proposal_service_{replica_, copier_};
+  Sealer sealer_{replica_, copier_};
+  ReadService read_service_{replica_, copier_, change_feed_};
   Reporter reporter_;
   PlacementController placement_controller_;
 };

@@ -16,7 +16,8 @@ struct StoreOptions {
   /// A store silent for this long leaves the map once no group needs it, unless a second replica of
   /// one of its groups is lost too.
   Duration lost_timeout = 5min;
-  double repair_bytes_per_second = 100e6;
+  /// If unset, whole takes are copied as fast as disks and network allow, and others at 100 MB/s.
+  std::optional<double> repair_bytes_per_second;
   /// The scrubber reads at this rate plus twice that of appends.
   double scrub_bytes_per_second = 10e6;
   /// From the end of one pass of the scrubber to the start of the next.

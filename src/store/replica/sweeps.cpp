@@ -2,6 +2,8 @@
 
 #include "base/log.h"
 #include "store/client/concurrency.h"
+#include "store/replica/archive_queue.h"
+#include "store/replica/take_visitor.h"
 
 namespace cuckoo::store {
 namespace {
@@ -21,7 +23,7 @@ constexpr size_t kRetentionConcurrency = 1;
 /// Returns true once all three replicas have confirmed the same round of offers. Waits for those
 /// that are still verifying the take, so that their work on other takes does not accumulate.
 Future<bool> offer_take(Replica& replica, std::string own_address, TakeId take_id) {
-  const MapPointer map = replica.get_placement().get_map();
+  const MapPointer map = replica.placement.get_map();
   const pb::PlacementGroup& group = get_group(*map, take_id.room_id);
   auto request = make_take_message<pb::OfferTakeRequest>(take_id);
   request.set_group_epoch(group.epoch());
@@ -49,7 +51,7 @@ Future<bool> offer_take(Replica& replica, std::string own_address, TakeId take_i
 Future<Status> hand_off_take(Replica& replica, std::string own_address, TakeId take_id) {
   const auto is_held = [&] { return replica.get_held_groups()[get_group_index(take_id.room_id)]; };
   if (is_held()) co_return Status();
-  const uint64_t epoch = get_group(*replica.get_placement().get_map(), take_id.room_id).epoch();
+  const uint64_t epoch = get_group(*replica.placement.get_map(), take_id.room_id).epoch();
   const bool is_confirmed = co_await offer_take(replica, own_address, take_id);
   // A refused offer is repeated in the next pass, and does not hold up the other takes.
   if (!is_confirmed || !replica.check_epoch(take_id.room_id, epoch) || is_held())
@@ -115,7 +117,7 @@ Future<Status> revise_take(Replica& replica, Sealer& sealer, TakeId take_id) {
 Detached revise_after_delay(Replica& replica, Sealer& sealer, TakeId take_id,
                             std::set<TakeId>& busy_takes) {
   const bool is_preferred =
-      get_preferred_sealer(*replica.get_placement().get_map(), take_id.room_id).node_id() ==
+      get_preferred_sealer(*replica.placement.get_map(), take_id.room_id).node_id() ==
       replica.node_id;
   co_await replica.environment.scheduler.sleep_for(is_preferred ? kRevisionDelay
                                                                 : kFallbackRevisionDelay);
@@ -124,6 +126,17 @@ Detached revise_after_delay(Replica& replica, Sealer& sealer, TakeId take_id,
     log_warning("take {} is not revised yet: {}", format_take_id(take_id), status.error().message);
   }
   busy_takes.erase(take_id);
+}
+
+Future<Status> delete_if_expired(Replica& replica, ChangeFeed& change_feed, TakeId take_id,
+                                 int64_t cutoff_unix_ms) {
+  pb::TakeState state;
+  const auto read_own_state = [&](DiskReader& reader) { state = read_state(reader, take_id); };
+  const Status status = co_await replica.run_read(read_own_state);
+  if (!status || !is_readable(state) || get_finish_unix_ms(state) >= cutoff_unix_ms)
+    co_return status;
+  state.set_is_deleted(true);
+  co_return co_await change_feed.publish_state(state);
 }
 
 }  // namespace
@@ -209,21 +222,19 @@ Detached delete_expired_takes(Replica& replica, ChangeFeed& change_feed,
     co_await replica.environment.scheduler.sleep_for(interval);
     const int64_t cutoff_unix_ms = std::min(change_feed.get_retention_cutoff_unix_ms(),
                                             synchronizer.get_peer_retention_cutoff_unix_ms());
-    TakeQuery query{replica.get_current_groups()};
-    std::vector<pb::TakeState> states;
-    const auto read_page = [&](DiskReader& reader) { states = list_states(reader, query); };
-    const auto delete_if_expired = [&](size_t index) {
-      pb::TakeState& state = states[index];
-      if (!is_readable(state) || get_finish_unix_ms(state) >= cutoff_unix_ms) {
-        return make_ready_future(Status());
-      }
-      state.set_is_deleted(true);
-      return change_feed.publish_state(state);
-    };
-    for (Status status; status; query.start_after = to_take_id(states.back().take())) {
-      status = co_await replica.run_read(read_page);
-      if (!status || states.empty()) break;
-      status = co_await run_concurrently(states.size(), kRetentionConcurrency, delete_if_expired);
+    const auto group_indexes = to_group_indexes(replica.get_current_groups());
+    for (const uint32_t group_index : group_indexes) {
+      std::vector<TakeId> take_ids;
+      const auto list_expired = [&](DiskReader& reader) {
+        take_ids = list_takes_finished_before(reader, group_index, cutoff_unix_ms);
+      };
+      const auto delete_one = [&](size_t index) {
+        return delete_if_expired(replica, change_feed, take_ids[index], cutoff_unix_ms);
+      };
+      Status status = co_await replica.run_read(list_expired);
+      if (status)
+        status = co_await run_concurrently(take_ids.size(), kRetentionConcurrency, delete_one);
+      if (!status) break;
     }
   }
 }

@@ -2,6 +2,7 @@
 
 #include "base/log.h"
 #include "store/client/concurrency.h"
+#include "store/replica/take_visitor.h"
 
 namespace cuckoo::store {
 namespace {
@@ -35,13 +36,13 @@ int64_t Synchronizer::get_peer_retention_cutoff_unix_ms() const {
 }
 
 bool Synchronizer::have_peers_stayed_verified() const {
-  const TrustState& trust = replica_.get_trust_state();
-  const Time open_time = replica_.get_disk_open_time();
+  const TrustState& trust = replica_.trust.get_state();
+  const Time open_time = replica_.disk.get_open_time();
   Time min_answer_time = open_time;
-  if (replica_.has_seen_move()) {
+  if (replica_.trust.has_seen_move()) {
     // A peer can have helped to end that move without being scanned by this store.
     if (trust.get_trust() != pb::TRUST_VERIFIED) return false;
-    min_answer_time = replica_.get_verification_time();
+    min_answer_time = replica_.trust.get_verification_time();
   } else if (trust.get_trust() != pb::TRUST_VERIFIED &&
              (replica_.get_held_groups() & ~trust.get_verified_groups(Comparison::kBlobs)).any()) {
     return false;
@@ -75,12 +76,12 @@ Detached Synchronizer::follow_peers() {
   for (uint64_t round = 1;; ++round) {
     // One round starts at the earliest time at which its scans verify a restarted store.
     const Duration settle_delay = get_settle_time() - replica_.environment.scheduler.now();
-    const bool is_settling = replica_.get_trust() != pb::TRUST_VERIFIED && settle_delay > 0s &&
+    const bool is_settling = replica_.trust.get_trust() != pb::TRUST_VERIFIED && settle_delay > 0s &&
                              settle_delay < 2 * kRoundInterval;
     const Duration delay = round == 1 ? kFirstRoundDelay : kRoundInterval;
     co_await replica_.environment.scheduler.sleep_for(is_settling ? settle_delay : delay);
     if (!replica_.is_loaded()) continue;
-    const MapPointer map = replica_.get_placement().get_map();
+    const MapPointer map = replica_.placement.get_map();
     const std::set<StoreIndex> group_peers = find_holders(*map, replica_.get_held_groups());
     const uint64_t unrelated_round_count =
         std::max(kRoundsPerPoll, map->stores_size() / kMaxUnrelatedPollsPerRound);
@@ -103,8 +104,8 @@ Detached Synchronizer::follow_peers() {
 void Synchronizer::remove_former_peers() {
   std::erase_if(peers_, [&](const auto& entry) {
     const auto& [node_id, peer] = entry;
-    if (peer.is_busy || find_store(*replica_.get_placement().get_map(), node_id)) return false;
-    replica_.set_peer_responsive(peer.address, true);
+    if (peer.is_busy || find_store(*replica_.placement.get_map(), node_id)) return false;
+    replica_.peers.set_responsive(peer.address, true);
     last_peer_removal_time_ = replica_.environment.scheduler.now();
     return true;
   });
@@ -112,13 +113,13 @@ void Synchronizer::remove_former_peers() {
 
 Detached Synchronizer::synchronize_peer(Peer& peer, pb::PlacedStore store) {
   if (peer.address != store.address()) {
-    replica_.set_peer_responsive(peer.address, true);
+    replica_.peers.set_responsive(peer.address, true);
     peer.answer_time = Time::min();
   }
   peer.address = store.address();
   peer.is_busy = true;
   Status status = co_await poll_peer(peer, store.node_id());
-  const auto index = find_store(*replica_.get_placement().get_map(), store.node_id());
+  const auto index = find_store(*replica_.placement.get_map(), store.node_id());
   if (status && index)
     status = co_await scan_peer(peer, store.node_id(), select_groups(peer, *index));
   if (status) update_trust();
@@ -130,13 +131,13 @@ Future<Status> Synchronizer::poll_peer(Peer& peer, std::string node_id) {
   request.set_incarnation(peer.last_poll.incarnation());
   *request.mutable_disk_version() = peer.disk_version;
   for (const std::string& id : {replica_.node_id, node_id})
-    (*request.mutable_process_numbers())[id] = replica_.get_processes().get_number(id);
+    (*request.mutable_process_numbers())[id] = replica_.processes.get_number(id);
   request.set_cursor(peer.last_poll.cursor());
   *request.mutable_groups() = to_group_indexes(replica_.get_held_groups());
   const Time request_time = replica_.environment.scheduler.now();
   auto response = co_await replica_.environment.transport.call<pb::PollChangesResponse>(
       peer.address, request, kPollTimeout);
-  replica_.set_peer_responsive(peer.address, static_cast<bool>(response));
+  replica_.peers.set_responsive(peer.address, static_cast<bool>(response));
   if (!response) co_return response.error();
   peer.verification_time = response->trust() != pb::TRUST_VERIFIED
                                ? Time::max()
@@ -144,15 +145,15 @@ Future<Status> Synchronizer::poll_peer(Peer& peer, std::string node_id) {
                                      std::chrono::milliseconds(response->verified_duration_ms());
   peer.answer_time = request_time;
   if (response->has_disk_version()) peer.disk_version = response->disk_version();
-  replica_.merge_process_numbers(response->process_numbers());
-  PlacementCache& placement = replica_.get_placement();
+  replica_.trust.merge_process_numbers(response->process_numbers());
+  PlacementCache& placement = replica_.placement;
   if (response->map_version() > placement.get_version()) co_await placement.fetch_map(peer.address);
   if (response->map_version() > placement.get_version()) {
     co_return Error{ErrorCode::kUnavailable, "the peer's placement map could not be fetched"};
   }
   const Status status = co_await merge_state_page(replica_, response->states());
   if (!status) co_return status;
-  replica_.merge_revision_floor(response->revision_floor());
+  replica_.metadata.merge_revision_floor(response->revision_floor());
   if (response->has_gap()) peer.stale_groups.set();
   response->clear_states();
   peer.last_poll = *response;
@@ -161,11 +162,11 @@ Future<Status> Synchronizer::poll_peer(Peer& peer, std::string node_id) {
 
 GroupSet Synchronizer::select_groups(const Peer& peer, StoreIndex peer_index) const {
   const Time now = replica_.environment.scheduler.now();
-  Time earliest_start = std::max(replica_.get_incarnation_start(), now - kRescanInterval);
-  if (replica_.get_trust() != pb::TRUST_VERIFIED && now >= get_settle_time()) {
+  Time earliest_start = std::max(replica_.disk.get_incarnation_start(), now - kRescanInterval);
+  if (replica_.trust.get_trust() != pb::TRUST_VERIFIED && now >= get_settle_time()) {
     earliest_start = std::max(earliest_start, get_settle_time());
   }
-  const std::string& node_id = replica_.get_placement().get_map()->stores(peer_index).node_id();
+  const std::string& node_id = replica_.placement.get_map()->stores(peer_index).node_id();
   const auto numbers = get_process_numbers(node_id);
   const ProcessNumbers& peer_numbers = peer.last_poll.process_numbers();
   GroupSet groups;
@@ -175,7 +176,7 @@ GroupSet Synchronizer::select_groups(const Peer& peer, StoreIndex peer_index) co
     return groups;
   for (uint32_t group_index = 0; group_index < kGroupCount; ++group_index) {
     if (!replica_.get_held_groups()[group_index]) continue;
-    const pb::PlacementGroup& group = replica_.get_placement().get_map()->groups(group_index);
+    const pb::PlacementGroup& group = replica_.placement.get_map()->groups(group_index);
     const GroupScan& scan = peer.scans[group_index];
     const bool is_outdated = scan.epoch != group.epoch() || scan.start_time < earliest_start ||
                              scan.trust != get_group_trust(peer.last_poll, group_index) ||
@@ -188,7 +189,7 @@ GroupSet Synchronizer::select_groups(const Peer& peer, StoreIndex peer_index) co
 }
 
 bool Synchronizer::has_group_moved_since(const pb::PlacementMap& map) const {
-  const pb::PlacementMap& current_map = *replica_.get_placement().get_map();
+  const pb::PlacementMap& current_map = *replica_.placement.get_map();
   return &current_map != &map &&
          std::ranges::any_of(
              to_group_indexes(replica_.get_held_groups()), [&](uint32_t group_index) {
@@ -216,7 +217,7 @@ Future<GroupSet> Synchronizer::pull_takes(const Peer& peer, std::vector<TakeId> 
 
 Future<Status> Synchronizer::scan_peer(Peer& peer, std::string node_id, GroupSet groups) {
   if (groups.none()) co_return Status();
-  const MapPointer map = replica_.get_placement().get_map();
+  const MapPointer map = replica_.placement.get_map();
   const Time start_time = replica_.environment.scheduler.now();
   const auto numbers = get_process_numbers(node_id);
   const auto record_scan = [&](GroupScans& scans) {
@@ -242,23 +243,23 @@ Future<Status> Synchronizer::scan_peer(Peer& peer, std::string node_id, GroupSet
 }
 
 std::pair<uint64_t, uint64_t> Synchronizer::get_process_numbers(const std::string& node_id) const {
-  const ProcessRegistry& processes = replica_.get_processes();
+  const ProcessRegistry& processes = replica_.processes;
   return {processes.get_number(replica_.node_id), processes.get_number(node_id)};
 }
 
 Time Synchronizer::get_settle_time() const {
-  return replica_.get_incarnation_start() + kSettleDuration;
+  return replica_.disk.get_incarnation_start() + kSettleDuration;
 }
 
 std::vector<Vote> Synchronizer::list_votes(uint32_t group_index, Comparison comparison,
                                            Time earliest_start,
                                            std::optional<uint64_t> epoch) const {
-  const pb::PlacementMap& map = *replica_.get_placement().get_map();
+  const pb::PlacementMap& map = *replica_.placement.get_map();
   std::vector<Vote> votes;
   for (const StoreIndex index : get_holders(map.groups(group_index))) {
     const std::string& node_id = map.stores(index).node_id();
     if (node_id == replica_.node_id)
-      votes.push_back({index, replica_.get_group_trust(group_index, comparison)});
+      votes.push_back({index, replica_.trust.get_group_trust(group_index, comparison)});
     const auto peer = peers_.find(node_id);
     if (peer == peers_.end()) continue;
     const GroupScan& scan = (comparison == Comparison::kStates ? peer->second.state_scans
@@ -271,14 +272,14 @@ std::vector<Vote> Synchronizer::list_votes(uint32_t group_index, Comparison comp
 }
 
 void Synchronizer::update_group_trust(uint32_t group_index, Comparison comparison) {
-  if (replica_.get_group_trust(group_index, comparison) == pb::TRUST_VERIFIED) return;
-  const pb::PlacementGroup& group = replica_.get_placement().get_map()->groups(group_index);
-  std::vector<Vote> votes = list_votes(group_index, comparison, replica_.get_incarnation_start());
+  if (replica_.trust.get_group_trust(group_index, comparison) == pb::TRUST_VERIFIED) return;
+  const pb::PlacementGroup& group = replica_.placement.get_map()->groups(group_index);
+  std::vector<Vote> votes = list_votes(group_index, comparison, replica_.disk.get_incarnation_start());
   std::erase_if(votes, [](const Vote& vote) { return vote.trust != pb::TRUST_VERIFIED; });
   if (!has_read_quorum(group, votes))
     votes = list_votes(group_index, comparison, get_settle_time());
   if (!has_read_quorum(group, votes)) return;
-  replica_.mark_group_verified(group_index, comparison);
+  replica_.trust.mark_group_verified(group_index, comparison);
   if (!depends_on_unverified_disk(group, votes)) return;
   if (count_unproven_groups() == 0) {
     unproven_groups_.reset();
@@ -293,34 +294,34 @@ void Synchronizer::update_group_trust(uint32_t group_index, Comparison compariso
 }
 
 void Synchronizer::update_trust() {
-  const bool is_store_verified = replica_.get_trust() == pb::TRUST_VERIFIED;
+  const bool is_store_verified = replica_.trust.get_trust() == pb::TRUST_VERIFIED;
   const GroupSet groups =
-      is_store_verified ? replica_.get_unsynchronized_groups() : replica_.get_held_groups();
+      is_store_verified ? replica_.trust.get_unsynchronized_groups() : replica_.get_held_groups();
   for (const uint32_t group_index : to_group_indexes(groups)) {
-    const pb::PlacementGroup& group = replica_.get_placement().get_map()->groups(group_index);
+    const pb::PlacementGroup& group = replica_.placement.get_map()->groups(group_index);
     for (const Comparison comparison : {Comparison::kStates, Comparison::kBlobs}) {
       update_group_trust(group_index, comparison);
       // Acknowledgements need not wait for the verification, but the end of a move must.
       if (comparison == Comparison::kBlobs &&
-          replica_.get_group_trust(group_index, comparison) != pb::TRUST_VERIFIED)
+          replica_.trust.get_group_trust(group_index, comparison) != pb::TRUST_VERIFIED)
         continue;
       const std::vector<Vote> votes =
-          list_votes(group_index, comparison, replica_.get_incarnation_start(), group.epoch());
-      if (has_read_quorum(group, votes)) replica_.mark_compared(group_index, comparison);
+          list_votes(group_index, comparison, replica_.disk.get_incarnation_start(), group.epoch());
+      if (has_read_quorum(group, votes)) replica_.trust.mark_compared(group_index, comparison);
     }
   }
   const GroupSet& verified_groups =
-      replica_.get_trust_state().get_verified_groups(Comparison::kBlobs);
-  if (!is_store_verified && (groups & ~verified_groups).none() && repairer_.has_checked_files())
-    replica_.mark_verified();
-  const uint64_t quarantine_id = replica_.get_disk_state().quarantine_id;
+      replica_.trust.get_state().get_verified_groups(Comparison::kBlobs);
+  if (!is_store_verified && (groups & ~verified_groups).none() && file_checker_.has_checked_files())
+    replica_.trust.mark_verified();
+  const uint64_t quarantine_id = replica_.disk.get_state().quarantine_id;
   if (quarantine_id != 0 && have_peers_stayed_verified())
-    replica_.mark_quarantine_compared(quarantine_id);
+    replica_.metadata.mark_quarantine_compared(quarantine_id);
 }
 
 void Synchronizer::update_waiting_groups() {
-  const MapPointer map = replica_.get_placement().get_map();
-  const TrustState& trust = replica_.get_trust_state();
+  const MapPointer map = replica_.placement.get_map();
+  const TrustState& trust = replica_.trust.get_state();
   // By store index. A peer that has not been polled yet counts as recovering.
   std::vector<const pb::PollChangesResponse*> polls(map->stores_size());
   std::vector<bool> is_silent(map->stores_size());
@@ -329,7 +330,7 @@ void Synchronizer::update_waiting_groups() {
     const auto peer = peers_.find(map->stores(index).node_id());
     if (peer == peers_.end()) continue;
     polls[index] = &peer->second.last_poll;
-    is_silent[index] = replica_.get_unresponsive_addresses().contains(peer->second.address);
+    is_silent[index] = replica_.peers.unresponsive_addresses.contains(peer->second.address);
     is_healthy &= !is_silent[index] && polls[index]->trust() == pb::TRUST_VERIFIED;
   }
   waiting_group_counts_.clear();
@@ -349,7 +350,7 @@ void Synchronizer::update_waiting_groups() {
       waiting_groups.set(group_index);
     }
   }
-  replica_.set_waiting_groups(waiting_groups);
+  replica_.peers.waiting_groups = waiting_groups;
 }
 
 }  // namespace cuckoo::store

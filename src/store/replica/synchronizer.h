@@ -1,5 +1,6 @@
 #pragma once
 
+#include "store/replica/file_checker.h"
 #include "store/replica/repairer.h"
 #include "store/replica/state_comparison.h"
 
@@ -84,6 +85,7 @@ class Synchronizer {
 
   Replica& replica_;
   Repairer& repairer_;
+  FileChecker file_checker_{replica_};
   std::map<std::string, Peer> peers_;
   Time last_peer_removal_time_ = Time::min();
   std::map<std::string, uint32_t> waiting_group_counts_;

@@ -112,8 +112,8 @@ BlobKey TakeAssembler::Progress::get_end_key() const {
   return {chunks.rbegin()->segment(), chunks.rbegin()->block_index() + 1};
 }
 
-TakeAssembler::TakeAssembler(Replica& replica, Repairer& repairer)
-    : replica_(replica), repairer_(repairer) {
+TakeAssembler::TakeAssembler(Replica& replica, BlobCopier& copier)
+    : replica_(replica), copier_(copier) {
   follow_open_takes();
 }
 
@@ -143,7 +143,7 @@ Detached TakeAssembler::follow_open_takes() {
 }
 
 void TakeAssembler::select_takes(const std::vector<TakeId>& take_ids) {
-  const pb::PlacementMap& map = *replica_.get_placement().get_map();
+  const pb::PlacementMap& map = *replica_.placement.get_map();
   ProgressMap previous = std::exchange(progress_, {});
   for (const TakeId take_id : take_ids) {
     if (get_preferred_sealer(map, take_id.room_id).node_id() != replica_.node_id) continue;
@@ -158,8 +158,8 @@ Future<Status> TakeAssembler::consume_blobs(Assembly& assembly, BlobKeys keys,
   const auto read_blobs = [&](DiskReader& reader) { missing_keys = consumer(reader, keys); };
   Status status = co_await replica_.run_read(read_blobs);
   if (!status || missing_keys.empty()) co_return status;
-  const Result<Repairer::MissingBlobs> lost =
-      co_await repairer_.copy_blobs(assembly.take_id, missing_keys, assembly.listing_time);
+  const Result<MissingBlobs> lost =
+      co_await copier_.copy_blobs(assembly.take_id, missing_keys, assembly.listing_time);
   if (!lost) co_return lost.error();
   keys = subtract_keys(keys, lost->keys);
   SealedTake& sealed = assembly.sealed;

@@ -1,7 +1,7 @@
 #pragma once
 
+#include "store/replica/blob_copier.h"
 #include "store/replica/manifest_builder.h"
-#include "store/replica/repairer.h"
 
 namespace cuckoo::store {
 
@@ -34,7 +34,7 @@ struct AssemblyInput {
 /// blocks. That progress is only in memory.
 class TakeAssembler {
  public:
-  TakeAssembler(Replica& replica, Repairer& repairer);
+  TakeAssembler(Replica& replica, BlobCopier& copier);
 
   /// The result keeps the revision number of input.base if readers would see no difference.
   Future<Result<SealedTake>> assemble_take(AssemblyInput input);
@@ -81,7 +81,7 @@ class TakeAssembler {
   Future<Status> check_completeness(Assembly& assembly);
 
   Replica& replica_;
-  Repairer& repairer_;
+  BlobCopier& copier_;
   ProgressMap progress_;
   /// The entries of progress_ that a disk job is using.
   std::map<TakeId, Progress*> busy_takes_;

@@ -20,6 +20,20 @@ std::vector<std::string> list_derived_keys(const pb::TakeState& state) {
   return keys;
 }
 
+void purge_removed_users(DiskTransaction& transaction, const pb::TakeState& previous_state,
+                         const pb::TakeState& state) {
+  // Too few to identify a user.
+  constexpr size_t kHashPrefixBytes = 2;
+  for (const pb::TakeState::User& user : previous_state.users()) {
+    if (has_user(state, user.member_id())) continue;
+    transaction.purge_records(make_take_key(TakeIndex::kStates, to_take_id(previous_state.take())));
+    for (const bool is_open_take : {false, true}) {
+      transaction.purge_records(get_user_index_tag(is_open_take) +
+                                user.user_hash().substr(0, kHashPrefixBytes));
+    }
+  }
+}
+
 pb::TakeState parse_state(std::string_view bytes) {
   pb::TakeState state;
   state.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()));
@@ -180,6 +194,16 @@ BlobKeys list_blobs(DiskReader& reader, TakeId take_id, BlobKey first_key) {
   return keys;
 }
 
+bool has_blobs(DiskReader& reader, TakeId take_id) {
+  bool has_blob = false;
+  const std::string prefix = make_take_key(TakeIndex::kBlobs, take_id);
+  reader.scan_keys(prefix, get_prefix_end(prefix), [&](std::string_view, std::string_view) {
+    has_blob = true;
+    return false;
+  });
+  return has_blob;
+}
+
 std::optional<pb::TakeState> find_state(DiskReader& reader, TakeId take_id) {
   const auto bytes = reader.read_record(make_take_key(TakeIndex::kStates, take_id));
   return bytes ? std::optional(parse_state(*bytes)) : std::nullopt;
@@ -260,9 +284,7 @@ pb::TakeState apply_state(DiskTransaction& transaction, const pb::TakeState& sta
   if ((is_moved(merged) || merged.archive().expired_unix_ms() != 0) &&
       !transaction.read_record(kMovedTakesKey))
     transaction.write_record(kMovedTakesKey, "");
-  if (std::ranges::any_of(stored.users(),
-                          [&](const auto& user) { return !has_user(merged, user.member_id()); }))
-    transaction.purge_user_records();
+  purge_removed_users(transaction, stored, merged);
   const std::string open_key = make_take_key(TakeIndex::kOpen, take_id);
   if (is_open(merged)) {
     // A replica that has missed the seal can be frozen too.
@@ -310,7 +332,7 @@ void set_unconfirmed(DiskTransaction& transaction, TakeId take_id, bool is_uncon
 void remove_take(DiskTransaction& transaction, TakeId take_id) {
   const pb::TakeState state = read_state(transaction, take_id);
   update_derived_keys(transaction, state, {});
-  if (!state.users().empty()) transaction.purge_user_records();
+  purge_removed_users(transaction, state, {});
   delete_blobs(transaction, take_id, list_blobs(transaction, take_id));
   if (is_open(state)) transaction.delete_record(make_take_key(TakeIndex::kOpen, take_id));
   set_incomplete(transaction, take_id, false);
@@ -354,11 +376,16 @@ bool reconcile_blobs(DiskTransaction& transaction, const pb::TakeState& state) {
 void write_take_blob(DiskTransaction& transaction, const pb::TakeState& state, BlobKey key,
                      std::string_view blob) {
   if (!may_keep_blob(state, key)) return;
+  write_referenced_blob(transaction, state, key, blob);
+  if (is_readable(state))
+    set_mark(transaction, TakeIndex::kUnrevised, to_take_id(state.take()), true);
+}
+
+void write_referenced_blob(DiskTransaction& transaction, const pb::TakeState& state, BlobKey key,
+                           std::string_view blob) {
   const TakeId take_id = to_take_id(state.take());
   const auto rewritten = erase_members(blob, take_id, key, get_erased_members(state));
   transaction.write_blob(make_disk_key(take_id, key), rewritten ? *rewritten : blob);
-  if (is_readable(state)) set_mark(transaction, TakeIndex::kUnrevised, take_id, true);
-  if (is_moved(state)) set_late_chunk_mark(transaction, take_id, true);
 }
 
 bool append_chunk(DiskTransaction& transaction, const pb::Chunk& chunk, std::string_view blob) {

@@ -49,6 +49,7 @@ std::vector<pb::TakeState> list_range_states(DiskReader& reader, std::string_vie
 /// Returns up to request.limit() + 1 sort keys.
 std::vector<std::string> list_sort_keys(DiskReader& reader, const pb::ListTakesRequest& request);
 BlobKeys list_blobs(DiskReader& reader, TakeId take_id, BlobKey first_key = {});
+bool has_blobs(DiskReader& reader, TakeId take_id);
 
 std::optional<pb::TakeState> find_state(DiskReader& reader, TakeId take_id);
 /// An unknown take is open.
@@ -96,6 +97,10 @@ bool reconcile_blobs(DiskTransaction& transaction, const pb::TakeState& state);
 /// Writes an intact blob without what `state` erases or deletes. Marks a finished take unrevised.
 void write_take_blob(DiskTransaction& transaction, const pb::TakeState& state, BlobKey key,
                      std::string_view blob);
+
+/// The same without the mark, for a blob that the manifest of the readable `state` refers to.
+void write_referenced_blob(DiskTransaction& transaction, const pb::TakeState& state, BlobKey key,
+                           std::string_view blob);
 
 /// Returns false, and writes nothing, if the take is deleted or frozen. Ignores chunk.blob().
 bool append_chunk(DiskTransaction& transaction, const pb::Chunk& chunk, std::string_view blob);
