@@ -85,7 +85,8 @@ Future<Result<pb::PollChangesResponse>> ChangeFeed::poll_changes(pb::PollChanges
     co_return Error{ErrorCode::kUnavailable, "the store is opening its files"};
   pb::PollChangesResponse response;
   *response.mutable_process_numbers() = replica_.processes.get_numbers();
-  if (const auto version = replica_.trust.get_disk_version()) *response.mutable_disk_version() = *version;
+  if (const auto version = replica_.trust.get_disk_version())
+    *response.mutable_disk_version() = *version;
   response.set_trust(replica_.trust.get_trust());
   *response.mutable_verified_groups() =
       to_group_indexes(replica_.trust.get_state().get_verified_groups(Comparison::kBlobs));

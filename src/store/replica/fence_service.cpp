@@ -25,7 +25,8 @@ Future<Result<pb::WriteResponse>> FenceService::write_fence(pb::WriteCaptureFenc
 Future<Result<pb::ReadCaptureFencesResponse>> FenceService::read_fences(
     pb::ReadCaptureFencesRequest request) {
   pb::ReadCaptureFencesResponse response;
-  const GroupSet counted_groups = replica_.get_current_groups() & ~replica_.trust.get_uncounted_groups();
+  const GroupSet counted_groups =
+      replica_.get_current_groups() & ~replica_.trust.get_uncounted_groups();
   GroupSet groups;
   std::vector<int> uncached_indexes;
   for (const auto& query : request.entries()) {

@@ -68,8 +68,8 @@ Future<Result<pb::PlacementMap>> ReadService::get_placement_map(pb::PlacementMap
 
 Future<Result<pb::TakeStateResponse>> ReadService::get_take_state(pb::TakeStateRequest request) {
   pb::TakeStateResponse response;
-  response.set_trust(
-      replica_.trust.get_group_trust(get_group_index(request.take().room_id()), Comparison::kStates));
+  response.set_trust(replica_.trust.get_group_trust(get_group_index(request.take().room_id()),
+                                                    Comparison::kStates));
   const Scheduler& scheduler = replica_.environment.scheduler;
   response.set_disk_open_unix_ms(
       to_unix_ms(scheduler.get_wall_time() - (scheduler.now() - replica_.disk.get_open_time())));

@@ -97,7 +97,8 @@ Future<Status> Reporter::update_report() {
   report.set_incarnation(replica_.disk.get_incarnation());
   report.set_process_number(replica_.processes.get_number(replica_.node_id));
   report.clear_disk_version();
-  if (const auto version = replica_.trust.get_disk_version()) *report.mutable_disk_version() = *version;
+  if (const auto version = replica_.trust.get_disk_version())
+    *report.mutable_disk_version() = *version;
   const auto& waiting_counts = synchronizer_.get_waiting_group_counts();
   *report.mutable_waiting_group_counts() = {waiting_counts.begin(), waiting_counts.end()};
   report.set_disk_id(replica_.metadata.get_synced_identity().disk_id());
@@ -120,7 +121,8 @@ Future<Status> Reporter::update_report() {
     }
   }
   // Taken before the count, which then covers every take that the synchronization marked.
-  *report.mutable_unsynchronized_groups() = to_group_indexes(replica_.trust.get_unsynchronized_groups());
+  *report.mutable_unsynchronized_groups() =
+      to_group_indexes(replica_.trust.get_unsynchronized_groups());
   const auto count = [&](DiskReader& reader) { count_takes(reader, report); };
   const Status status = co_await replica_.run_read(count);
   if (!status) co_return status;

@@ -76,8 +76,8 @@ Detached Synchronizer::follow_peers() {
   for (uint64_t round = 1;; ++round) {
     // One round starts at the earliest time at which its scans verify a restarted store.
     const Duration settle_delay = get_settle_time() - replica_.environment.scheduler.now();
-    const bool is_settling = replica_.trust.get_trust() != pb::TRUST_VERIFIED && settle_delay > 0s &&
-                             settle_delay < 2 * kRoundInterval;
+    const bool is_settling = replica_.trust.get_trust() != pb::TRUST_VERIFIED &&
+                             settle_delay > 0s && settle_delay < 2 * kRoundInterval;
     const Duration delay = round == 1 ? kFirstRoundDelay : kRoundInterval;
     co_await replica_.environment.scheduler.sleep_for(is_settling ? settle_delay : delay);
     if (!replica_.is_loaded()) continue;
@@ -274,7 +274,8 @@ std::vector<Vote> Synchronizer::list_votes(uint32_t group_index, Comparison comp
 void Synchronizer::update_group_trust(uint32_t group_index, Comparison comparison) {
   if (replica_.trust.get_group_trust(group_index, comparison) == pb::TRUST_VERIFIED) return;
   const pb::PlacementGroup& group = replica_.placement.get_map()->groups(group_index);
-  std::vector<Vote> votes = list_votes(group_index, comparison, replica_.disk.get_incarnation_start());
+  std::vector<Vote> votes =
+      list_votes(group_index, comparison, replica_.disk.get_incarnation_start());
   std::erase_if(votes, [](const Vote& vote) { return vote.trust != pb::TRUST_VERIFIED; });
   if (!has_read_quorum(group, votes))
     votes = list_votes(group_index, comparison, get_settle_time());

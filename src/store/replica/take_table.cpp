@@ -377,8 +377,9 @@ void write_take_blob(DiskTransaction& transaction, const pb::TakeState& state, B
                      std::string_view blob) {
   if (!may_keep_blob(state, key)) return;
   write_referenced_blob(transaction, state, key, blob);
-  if (is_readable(state))
-    set_mark(transaction, TakeIndex::kUnrevised, to_take_id(state.take()), true);
+  const TakeId take_id = to_take_id(state.take());
+  if (is_readable(state)) set_mark(transaction, TakeIndex::kUnrevised, take_id, true);
+  if (is_moved(state)) set_late_chunk_mark(transaction, take_id, true);
 }
 
 void write_referenced_blob(DiskTransaction& transaction, const pb::TakeState& state, BlobKey key,

@@ -22,14 +22,23 @@ pb::DiskVersion make_disk_version(const pb::DiskIdentity& identity, const std::s
 
 }  // namespace
 
-TrustMachine::TrustMachine(Environment environment, std::string node_id, ReplicaDisk& disk, DiskMetadata& metadata,
-               const PlacementCache& placement, ProcessRegistry& processes, bool accepts_data_loss)
-    : scheduler_(environment.scheduler), random_(environment.random), node_id_(std::move(node_id)), disk_(disk), metadata_(metadata), placement_(placement), processes_(processes), accepts_data_loss_(accepts_data_loss) {
+TrustMachine::TrustMachine(Environment environment, std::string node_id, ReplicaDisk& disk,
+                           DiskMetadata& metadata, const PlacementCache& placement,
+                           ProcessRegistry& processes, bool accepts_data_loss)
+    : scheduler_(environment.scheduler),
+      random_(environment.random),
+      node_id_(std::move(node_id)),
+      disk_(disk),
+      metadata_(metadata),
+      placement_(placement),
+      processes_(processes),
+      accepts_data_loss_(accepts_data_loss) {
   maintain_metadata();
 }
 
 bool TrustMachine::is_ready() const {
-  if (!metadata_.is_loaded() || trust_.get_trust() == pb::TRUST_EMPTY || !disk_.check_writable()) return false;
+  if (!metadata_.is_loaded() || trust_.get_trust() == pb::TRUST_EMPTY || !disk_.check_writable())
+    return false;
   return trust_.get_trust() == pb::TRUST_VERIFIED || filter_unknown_fences(current_groups_).none();
 }
 
@@ -99,7 +108,8 @@ std::optional<pb::DiskVersion> TrustMachine::get_disk_version() {
 }
 
 void TrustMachine::observe_disk_version(const pb::DiskVersion& version) {
-  if (version.incarnation() == disk_.get_incarnation() || !is_older(observed_disk_version_, version))
+  if (version.incarnation() == disk_.get_incarnation() ||
+      !is_older(observed_disk_version_, version))
     return;
   observed_disk_version_ = version;
   check_for_rollback();
@@ -107,7 +117,8 @@ void TrustMachine::observe_disk_version(const pb::DiskVersion& version) {
 
 void TrustMachine::check_for_rollback() {
   if (!metadata_.is_current() || accepts_data_loss_ || trust_.get_trust() != pb::TRUST_RECOVERING ||
-      (metadata_.get_identity().node_id() == node_id_ && !is_older(initial_disk_version_, observed_disk_version_)))
+      (metadata_.get_identity().node_id() == node_id_ &&
+       !is_older(initial_disk_version_, observed_disk_version_)))
     return;
   log_warning("store {} has lost synced writes: its disk is another one or older", node_id_);
   metadata_.get_identity().clear_initial_incarnations();
@@ -139,7 +150,8 @@ void TrustMachine::handle_disk_reset() {
 void TrustMachine::start_incarnation() {
   if (trust_.get_trust() != pb::TRUST_EMPTY) {
     observed_disk_version_ =
-        std::max(observed_disk_version_, make_disk_version(metadata_.get_synced_identity(), node_id_), is_older);
+        std::max(observed_disk_version_,
+                 make_disk_version(metadata_.get_synced_identity(), node_id_), is_older);
   }
   disk_.start_incarnation();
   trust_ = TrustState();
@@ -181,8 +193,8 @@ void TrustMachine::apply_map() {
   }
   // Until etcd has shown its map, a later one can have groups in which the store has acknowledged
   // writes before its start.
-  if (!metadata_.has_seen_current_map() && trust_.get_trust() == pb::TRUST_VERIFIED && !has_joined_map() &&
-      (held_groups_ & ~previous_groups).any())
+  if (!metadata_.has_seen_current_map() && trust_.get_trust() == pb::TRUST_VERIFIED &&
+      !has_joined_map() && (held_groups_ & ~previous_groups).any())
     return start_incarnation();
   metadata_.persist_records();
 }
@@ -190,9 +202,9 @@ void TrustMachine::apply_map() {
 Detached TrustMachine::maintain_metadata() {
   while (true) {
     if (!metadata_.is_current()) {
-const Status status = co_await load_metadata();
-disk_.record_heartbeat(status);
-}
+      const Status status = co_await load_metadata();
+      disk_.record_heartbeat(status);
+    }
     co_await metadata_.persist_records();
     co_await scheduler_.sleep_for(kHeartbeatInterval);
   }
@@ -223,7 +235,7 @@ Future<Status> TrustMachine::load_metadata() {
     metadata_.get_identity().set_node_id(node_id_);
   }
   reset_trust(metadata_.get_identity().is_empty() && !accepts_data_loss_ ? pb::TRUST_EMPTY
-                                                           : pb::TRUST_RECOVERING);
+                                                                         : pb::TRUST_RECOVERING);
   check_for_rollback();
   if (disk_.get_state().has_lost_writes)
     log_warning("store {} has dropped the end of its index log, which is incomplete", node_id_);

@@ -10,8 +10,9 @@ namespace cuckoo::store {
 /// See "Trust and quorums" in docs/take-store.md.
 class TrustMachine {
  public:
-  TrustMachine(Environment environment, std::string node_id, ReplicaDisk& disk, DiskMetadata& metadata,
-               const PlacementCache& placement, ProcessRegistry& processes, bool accepts_data_loss);
+  TrustMachine(Environment environment, std::string node_id, ReplicaDisk& disk,
+               DiskMetadata& metadata, const PlacementCache& placement, ProcessRegistry& processes,
+               bool accepts_data_loss);
 
   void handle_disk_reset();
   /// Call it whenever the placement map has changed.
