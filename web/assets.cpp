@@ -7,6 +7,7 @@ std::string_view get_content_type(std::string_view path) {
       {".css", "text/css; charset=utf-8"},
       {".html", "text/html; charset=utf-8"},
       {".js", "text/javascript; charset=utf-8"},
+      {".png", "image/png"},
       {".svg", "image/svg+xml"},
       {".wasm", "application/wasm"}};
   for (const auto& [extension, type] : kContentTypes) {
@@ -16,11 +17,13 @@ std::string_view get_content_type(std::string_view path) {
 }
 
 std::optional<Asset> find_asset(std::string_view path) {
+  using std::string_view_literals::operator""sv;
   static const std::map<std::string_view, std::string_view> kBodies = {
 #include "web/console_rows.inc"
+#include "web/share_rows.inc"
   };
   if (path == "/") path = "/console/index.html";
-  if (path == "/share") path = "/console/share.html";
+  if (path == "/share") path = "/share/index.html";
   const auto entry = kBodies.find(path);
   if (entry == kBodies.end()) return std::nullopt;
   return Asset{get_content_type(path), entry->second};

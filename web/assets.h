@@ -11,7 +11,7 @@ struct Asset {
   std::string_view body;
 };
 
-/// Returns the console page ("/"), the share page ("/share") or a file under "/console/". Assets
+/// Returns the console page ("/"), the share page ("/share") or a file under "/console/" or "/share/". Assets
 /// hold no cluster data, so they are served without authentication.
 std::optional<Asset> find_asset(std::string_view path);
 

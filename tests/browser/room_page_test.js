@@ -215,9 +215,11 @@ test("friends sing from invitation links", async (t) => {
     await waitUntil(async () => (await cluster.queryJson("take", "show", takeId)).is_complete);
     for (const phone of [host, guest]) await phone.waitForText("Our <i>song</i>", "#takes");
     const pendingTab = guest.page.context().waitForEvent("page");
-    await guest.page.getByRole("link", { name: "Listen and share" }).click();
+    await guest.page.getByRole("link", { name: "Listen, mix and share" }).click();
     const share = new Phone(await pendingTab);
     for (const name of ["Ana", MARKUP_NAME]) await share.waitForText(name);
+    await share.page.getByText("Adjust the mix").click();
+    await share.waitForText(`${MARKUP_NAME} (you)`, "legend");
     await share.page.close();
   });
 

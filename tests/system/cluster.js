@@ -102,9 +102,11 @@ export class Cluster {
     await waitUntil(() => this.findRelayPid(mixerId, transport) !== pid);
   }
 
-  /** Joins one `cuckoo sing` per entry of `linkOptionsByName`, and begins a take. */
-  async startTake(linkOptionsByName) {
+  /** Joins one `cuckoo sing` per entry of `linkOptionsByName`, and begins a take. `song` is optional. */
+  async startTake(linkOptionsByName, song) {
     const { room_id: roomId } = await this.queryJson("room", "create");
+    if (song)
+      await this.callApi("POST", `/v1/rooms/${roomId}/commands`, { kind: "set_song", song });
     const singers = [];
     for (const [name, linkOptions] of Object.entries(linkOptionsByName)) {
       const index = singers.length;

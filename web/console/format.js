@@ -15,10 +15,15 @@ export function formatDelay(microseconds) {
   return `${Math.round(microseconds / 1000)} ms`;
 }
 
+/** @param {number} timeMs */
+export function formatTime(timeMs) {
+  const seconds = Math.floor(timeMs / 1000);
+  return `${Math.floor(seconds / 60)}:${String(seconds % 60).padStart(2, "0")}`;
+}
+
 /** @param {number} frameIndex */
 export function formatPosition(frameIndex) {
-  const seconds = Math.floor(frameIndex / FRAMES_PER_SECOND);
-  return `${Math.floor(seconds / 60)}:${String(seconds % 60).padStart(2, "0")}`;
+  return formatTime((1000 * frameIndex) / FRAMES_PER_SECOND);
 }
 
 /** @param {number} unixMs */

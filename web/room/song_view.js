@@ -1,40 +1,9 @@
 /** @import { Client, Room } from "../../browser/src/types.js" */
 /** @import { SongLoader } from "./song_loader.js" */
-/** @import { LyricLine } from "./types.js" */
 
-import { createElement, getElement, patchChildren } from "../console/dom.js";
+import { formatTime } from "../console/format.js";
+import { renderLyrics } from "../console/lyrics.js";
 import { getInput, setText, setVisible } from "./elements.js";
-
-const REST_TEXT = "♪";
-
-/** @param {number} timeMs */
-function formatTime(timeMs) {
-  const seconds = Math.floor(timeMs / 1000);
-  return `${Math.floor(seconds / 60)}:${String(seconds % 60).padStart(2, "0")}`;
-}
-
-/**
- * @param {LyricLine[]} lines
- * @param {number} positionMs
- */
-function renderLyrics(lines, positionMs) {
-  const index = lines.filter((line) => line.start_ms <= positionMs).length - 1;
-  /** @type {(text: string, className: string) => Element} */
-  const createLine = (text, className) =>
-    createElement(
-      "div",
-      { class: className },
-      ...text.split("\n").map((row) => createElement("p", { dir: "auto" }, row)),
-    );
-  const view = createElement(
-    "div",
-    {},
-    createLine(lines[index - 1]?.text ?? "", "previous"),
-    createLine(lines[index]?.text || REST_TEXT, "current"),
-    createLine(lines.slice(index + 1).find((line) => line.text)?.text ?? "", "next"),
-  );
-  patchChildren(getElement("#lyrics"), view);
-}
 
 /**
  * @param {Room} room

@@ -9,13 +9,17 @@ const LINK_LIFETIME_S = 7 * 24 * 3600;
 
 /** @param {Visit["takes"]} takes */
 export function renderTakes(takes) {
-  const rows = takes.flatMap(({ title, sharePath }, index) =>
+  const rows = takes.flatMap(({ title, sharePath, editPath }, index) =>
     sharePath
       ? createElement(
           "li",
           {},
           createElement("span", {}, `${index + 1}. `, createElement("bdi", {}, title)),
-          createElement("a", { href: `..${sharePath}`, target: "_blank" }, "Listen and share"),
+          createElement(
+            "a",
+            { href: `..${editPath ?? sharePath}`, target: "_blank" },
+            editPath ? "Listen, mix and share" : "Listen and share",
+          ),
         )
       : [],
   );
@@ -46,7 +50,9 @@ export async function requestTakeLinks({ takes, ticket, save }, currentTakeId) {
   const stoppedTakes = takes.filter((take) => !take.sharePath && take.takeId !== currentTakeId);
   for (const take of stoppedTakes.reverse()) {
     const path = `member/takes/${take.takeId}/links`;
-    take.sharePath = (await callApi(ticket, path, { expires_in_s: LINK_LIFETIME_S })).share_path;
+    const link = await callApi(ticket, path, { expires_in_s: LINK_LIFETIME_S });
+    take.sharePath = link.share_path;
+    take.editPath = link.edit_path;
     save();
     renderTakes(takes);
   }

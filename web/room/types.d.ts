@@ -33,7 +33,7 @@ export interface Visit {
   guest?: { user_id: string; ticket: string; expires_unix_ms: number };
   /** Each new ticket has a new user id, and an erasure needs all of them. */
   namesByUserId: Record<string, string>;
-  takes: { takeId: string; title: string; sharePath?: string }[];
+  takes: { takeId: string; title: string; sharePath?: string; editPath?: string }[];
 }
 
 /** A visit of a guest who has joined. */
