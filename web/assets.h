@@ -11,8 +11,8 @@ struct Asset {
   std::string_view body;
 };
 
-/// Returns the console page ("/"), the share page ("/share") or a file under "/console/" or "/share/". Assets
-/// hold no cluster data, so they are served without authentication.
+/// Returns the console page ("/"), the share page ("/share") or a file under "/console/" or
+/// "/share/". Assets hold no cluster data, so they are served without authentication.
 std::optional<Asset> find_asset(std::string_view path);
 
 /// The bodies of the room page's files, by their paths under "/room/".

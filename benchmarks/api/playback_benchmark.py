@@ -146,7 +146,7 @@ def main() -> None:
 
     nginx_port = options.base_port + 99
     (directory / "nginx.conf").write_text(NGINX_CONFIG % nginx_port)
-    with run_server("/usr/sbin/nginx", "-p", directory, "-c", "nginx.conf", "-e", "stderr") as nginx:
+    with run_server("/usr/sbin/nginx", "-p", directory, "-cnginx.conf", "-estderr") as nginx:
         time.sleep(1)
         load = (f"http://127.0.0.1:{nginx_port}", directory / "files.txt",
                 [Path(f"/proc/{nginx.pid}")])

@@ -215,7 +215,7 @@ test("friends sing from invitation links", async (t) => {
     await waitUntil(async () => (await cluster.queryJson("take", "show", takeId)).is_complete);
     for (const phone of [host, guest]) await phone.waitForText("Our <i>song</i>", "#takes");
     const pendingTab = guest.page.context().waitForEvent("page");
-    await guest.page.getByRole("link", { name: "Listen, mix and share" }).click();
+    await guest.page.getByRole("link", { name: "Mix, listen and share" }).click();
     const share = new Phone(await pendingTab);
     for (const name of ["Ana", MARKUP_NAME]) await share.waitForText(name);
     await share.page.getByText("Adjust the mix").click();

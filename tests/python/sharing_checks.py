@@ -7,7 +7,7 @@ from local_cluster import Cluster
 
 def check_sharing(test: unittest.TestCase, cluster: Cluster, take_id: str) -> None:
     """The user "ana" must be a singer of the finished take."""
-    result = cluster.run_cli("take", "link", take_id, "--permanent", "--mix-only", "--editor", "ana")
+    result = cluster.run_cli("take", "link", take_id, "--permanent", "--mix-only", "--editor=ana")
     share_url, edit_url = result.stdout.split()
     viewer = {"take_id": take_id, "token": share_url.split("token=")[1]}
     singer = {"take_id": take_id, "token": edit_url.split("#edit=")[1]}
@@ -30,7 +30,7 @@ def check_sharing(test: unittest.TestCase, cluster: Cluster, take_id: str) -> No
     other = {"take_id": take_id, "token": cluster.call_api("create_link", take_id=take_id)["token"]}
     test.assertNotEqual(cluster.run_cli("take", "revoke", take_id).returncode, 0)
     test.assertEqual(cluster.run_cli("take", "revoke", take_id, "--link", edit_url).returncode, 0)
-    statuses = [cluster.call_operation("get_take", **link).status for link in (viewer, singer, other)]
-    test.assertEqual(statuses, [403, 403, 200])
+    for arguments, expected_status in ((viewer, 403), (singer, 403), (other, 200)):
+        test.assertEqual(cluster.call_operation("get_take", **arguments).status, expected_status)
     cluster.call_api("revoke_links", {"revokes_all": True}, take_id=take_id)
     test.assertEqual(cluster.call_operation("get_mix", **other).status, 403)

@@ -116,8 +116,8 @@ async function checkSharePage({ page: consolePage, cluster, take, openPage }) {
 
   const page = await openPage(); // Has no API key.
   await page.goto(consolePage.url());
-  await page.locator(".waveform path").nth(2).waitFor();
-  assert.deepEqual(await page.locator(".track strong").allTextContents(), [
+  await page.locator("#waveform rect").first().waitFor();
+  assert.deepEqual(await page.locator("#singers bdi").allTextContents(), [
     "Ann",
     "山田",
     MARKUP_NAME,
@@ -125,7 +125,7 @@ async function checkSharePage({ page: consolePage, cluster, take, openPage }) {
   const player = page.locator("audio");
   const getProperty = (name) => player.evaluate((audio, key) => audio[key], name);
   const duration = await waitUntil(() => getProperty("duration"));
-  await page.locator(".waveform").first().click();
+  await page.getByLabel("Position").click();
   await page.getByRole("button", { name: "Solo" }).first().click();
   await waitUntil(async () => (await getProperty("readyState")) > 2);
   assert.match(await getProperty("currentSrc"), /stems/);

@@ -18,7 +18,7 @@ export function renderTakes(takes) {
           createElement(
             "a",
             { href: `..${editPath ?? sharePath}`, target: "_blank" },
-            editPath ? "Listen, mix and share" : "Listen and share",
+            editPath ? "Mix, listen and share" : "Listen and share",
           ),
         )
       : [],

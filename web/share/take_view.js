@@ -122,9 +122,9 @@ export class TakeView {
     );
     this.#showSoloButtons();
     const expiry = link.expires_unix_ms
-      ? ` This link ends ${formatDate(link.expires_unix_ms)}.`
+      ? `\nThis link ends ${formatDate(link.expires_unix_ms)}`
       : "";
-    getElement("#details").textContent = `Recorded ${formatDate(startedUnixMs)}.${expiry}`;
+    getElement("#details").textContent = `Recorded ${formatDate(startedUnixMs)}${expiry}`;
     this.#showMetadata({ title, artist: names.join(", ") });
   }
 
