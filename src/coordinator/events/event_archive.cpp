@@ -14,7 +14,7 @@ const std::string kEventObjectPrefix = "events/";
 constexpr char kEventObjectFormat = 1;
 /// An object outlives its entry in etcd by this time, so that no reader finds it missing.
 constexpr Duration kEventObjectDeletionDelay = 1h;
-/// Covers a webhook sender's window.
+/// Two for each of the most webhook endpoints, which read them in order.
 constexpr size_t kMaxCachedEventObjects = 32;
 constexpr int kEventObjectReadAttempts = 3;
 constexpr size_t kConcurrentEventObjectDeletions = 16;

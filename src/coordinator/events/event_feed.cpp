@@ -33,12 +33,7 @@ void EventFeed::start_watch() {
   mirror_ = std::make_unique<cluster::PrefixMirror>(
       environment_, cluster::kEventPrefix, std::bind_front(&EventFeed::apply_changes, this),
       cluster::PrefixMirror::Resumption::kReplay, kEventListingPageSize);
-  run_maintenance(&EventFeed::plan_log_maintenance);
-  if (archive_) {
-    run_maintenance(&EventFeed::plan_archive_maintenance);
-    sweep_archive();
-  }
-  compact_history();
+  start_maintenance();
 }
 
 void EventFeed::apply_changes(const std::vector<cluster::WatchEvent>& changes) {

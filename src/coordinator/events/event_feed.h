@@ -92,8 +92,11 @@ class EventFeed {
   /// Resolves with the highest revision among the commits, or 0. A failure is left to a later plan.
   Future<cluster::Revision> commit_all(std::vector<cluster::Transaction> transactions) const;
   [[nodiscard]] bool is_first_indexer();
-  /// Commits what `plan` returns while this is the first indexer.
-  Detached run_maintenance(Future<std::vector<cluster::Transaction>> (EventFeed::*plan)());
+  void start_maintenance();
+  /// Commits what `plan` returns while this is the first indexer. After a commit, the next plan
+  /// follows in `busy_interval`.
+  Detached run_maintenance(Future<std::vector<cluster::Transaction>> (EventFeed::*plan)(),
+                           Duration busy_interval);
   Future<std::vector<cluster::Transaction>> plan_log_maintenance();
   Future<std::vector<cluster::Transaction>> plan_archive_maintenance();
   Detached sweep_archive();

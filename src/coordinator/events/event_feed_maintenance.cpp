@@ -35,15 +35,26 @@ bool EventFeed::is_first_indexer() {
   return !indexers.empty() && indexers[0] == directory_.get_self().rpc_address();
 }
 
-Detached EventFeed::run_maintenance(
-    Future<std::vector<cluster::Transaction>> (EventFeed::*plan)()) {
-  for (;;) {
-    co_await environment_.scheduler.sleep_for(kLogMaintenanceInterval);
+void EventFeed::start_maintenance() {
+  run_maintenance(&EventFeed::plan_log_maintenance, kLogMaintenanceInterval);
+  if (archive_) {
+    // Moves run one at a time, so a pause would limit their rate.
+    run_maintenance(&EventFeed::plan_archive_maintenance, 0s);
+    sweep_archive();
+  }
+  compact_history();
+}
+
+Detached EventFeed::run_maintenance(Future<std::vector<cluster::Transaction>> (EventFeed::*plan)(),
+                                    Duration busy_interval) {
+  for (Duration interval = kLogMaintenanceInterval;;) {
+    co_await environment_.scheduler.sleep_for(std::exchange(interval, kLogMaintenanceInterval));
     if (!is_first_indexer() || !directory_.is_connected() || is_behind()) continue;
     const std::string incarnation = incarnation_;
     std::vector<cluster::Transaction> transactions = co_await (this->*plan)();
     if (transactions.empty() || incarnation != incarnation_) continue;
     const cluster::Revision revision = co_await commit_all(std::move(transactions));
+    if (revision != 0) interval = busy_interval;
     // A plan from an earlier copy would only conflict, and an etcd that refuses writes gets a
     // pause.
     const Time deadline = environment_.scheduler.now() + IndexBarrier::kHeartbeatInterval;

@@ -104,8 +104,8 @@ Detached WebhookSender::read_feed(SessionPointer session) {
     const bool is_usable = page && confirmation && is_current(session);
     if (is_usable) {
       if (page->is_gap) record_gap(*session, page->last_revision);
-      std::ranges::copy(window.add_batches(page->content, page->last_revision),
-                        std::back_inserter(session->ready_room_ids));
+      for (const RoomId room_id : window.add_batches(page->content, page->last_revision))
+        session->add_ready_room(room_id);
       session->read_time = scheduler_.now();
       start_requests(session);
     }
@@ -125,10 +125,10 @@ void WebhookSender::start_requests(const SessionPointer& session) {
   if (!is_current(session) || now >= session->expiry_time || now < session->resume_time) return;
   // A delivery that does not suspend ends inside this loop.
   if (std::exchange(session->is_starting_requests, true)) return;
-  while (!session->window.has_gap && !session->ready_room_ids.empty() &&
+  while (!session->window.has_gap && !session->ready_rooms.empty() &&
          session->request_count < session->concurrency_limit) {
-    const RoomId room_id = session->ready_room_ids.front();
-    session->ready_room_ids.pop_front();
+    const RoomId room_id =
+        session->ready_rooms.extract(session->ready_rooms.begin()).value().second;
     deliver_first_event(session, room_id);
   }
   session->is_starting_requests = false;
@@ -150,11 +150,12 @@ Detached WebhookSender::deliver_first_event(SessionPointer session, RoomId room_
   }
   if (is_finished) {
     session->failure_counts.erase(room_id);
-    if (session->window.remove_first_event(room_id)) session->ready_room_ids.push_back(room_id);
+    if (session->window.remove_first_event(room_id)) session->add_ready_room(room_id);
   } else {
     const Duration retry_delay = draw_retry_delay(++session->failure_counts[room_id]);
     scheduler_.schedule_after(retry_delay, [this, session, room_id] {
-      session->ready_room_ids.push_back(room_id);
+      // Behind the other rooms, which rejected events must not starve.
+      session->ready_rooms.emplace(session->window.get_read_revision(), room_id);
       start_requests(session);
     });
     co_await scheduler_.sleep_for(kMinWebhookRetryDelay);

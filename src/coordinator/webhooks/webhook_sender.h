@@ -32,14 +32,19 @@ class WebhookSender {
 
  private:
   struct Session {
+    void add_ready_room(RoomId room_id) {
+      ready_rooms.emplace(window.get_first_event(room_id).revision, room_id);
+    }
+
     std::string incarnation;
     DeliveryWindow window;
     /// No request starts after this, because another session may have begun.
     Time expiry_time;
     /// When the window last took a page of the feed.
     Time read_time;
-    /// The rooms that have events, and neither a request in flight nor a retry delay.
-    std::deque<RoomId> ready_room_ids;
+    /// The rooms that have events, and neither a request in flight nor a retry delay. The oldest
+    /// event goes first, so that a backlog reads each archived object once.
+    std::set<std::pair<cluster::Revision, RoomId>> ready_rooms;
     /// Of the first event of a room.
     std::map<RoomId, int> failure_counts;
     size_t request_count = 0;

@@ -161,6 +161,24 @@ TEST_F(WebhookTest, RecoveryOfEtcdIsReported) {
   EXPECT_TRUE(wait_for_delivery(receiver_, 1s));
 }
 
+TEST_F(WebhookTest, BacklogOfOneTypeReadsFewObjects) {
+  types_ = {api::EVENT_MEMBER_LEFT};
+  receiver_.set_status(500);
+  restart_nodes();
+  for (int round = 0; round < 400; ++round) {
+    add_events({100 + world_.get_random().draw_index(40)}, "ana", pb::COMMAND_LEAVE);
+    add_load(250, 50);
+  }
+  world_.run_for(2s);
+  restart_nodes();
+  receiver_.set_status(200);
+  bucket_.request_counts.clear();
+  ASSERT_TRUE(world_.run_until([&] { return receiver_.event_count == 400; }));
+  EXPECT_GT(bucket_.objects.size(), 40);
+  EXPECT_LE(bucket_.request_counts[simulator::Bucket::Request::Kind::kGet],
+            3 * bucket_.objects.size());
+}
+
 TEST_F(WebhookTest, CursorOutlastsAnOutageOfADay) {
   nodes_.resize(1);
   restart_nodes();
