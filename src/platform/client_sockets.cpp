@@ -56,11 +56,15 @@ class TunnelSocket final : public DatagramSender {
 }  // namespace
 
 std::unique_ptr<PathSender> create_client_sockets(EventLoop& loop, DatagramHandler handler) {
+  const auto nat64 = std::make_shared<Nat64PrefixCache>(loop);
+  // The discovery runs beside the join, so that the first datagram finds the prefix.
+  nat64->refresh_prefix(*parse_socket_address("192.0.0.170:1"));
   return std::make_unique<SocketTable>(
       loop,
-      [&loop, handler = std::move(handler)](const Path& path) -> std::unique_ptr<DatagramSender> {
+      [&loop, nat64,
+       handler = std::move(handler)](const Path& path) -> std::unique_ptr<DatagramSender> {
         if (path.tunnel) return std::make_unique<TunnelSocket>(loop, path, handler);
-        return create_udp_socket(loop, handler);
+        return create_nat64_udp_socket(loop, handler, nat64);
       });
 }
 

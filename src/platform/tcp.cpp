@@ -12,6 +12,7 @@
 #include "base/check.h"
 #include "base/log.h"
 #include "platform/name_resolution.h"
+#include "platform/nat64.h"
 #include "platform/native_address.h"
 #include "platform/tls_session.h"
 
@@ -377,8 +378,11 @@ class TcpListener final : public Listener {
 }  // namespace
 
 Future<Endpoints> resolve_address(EventLoop& loop, std::string address, Time deadline) {
-  if (const Result<SocketAddress> literal = parse_socket_address(address))
-    co_return std::vector(1, *literal);
+  if (const Result<SocketAddress> literal = parse_socket_address(address)) {
+    std::optional<Nat64Prefix> prefix;
+    if (needs_nat64(*literal)) prefix = co_await discover_nat64_prefix(loop, deadline);
+    co_return std::vector(1, prefix ? prefix->embed_address(*literal) : *literal);
+  }
   const Result<SocketAddress> wildcard =
       parse_socket_address("0.0.0.0:" + address.substr(address.rfind(':') + 1));
   if (!wildcard) co_return Error{ErrorCode::kInvalidArgument, "the port is not from 0 to 65535"};

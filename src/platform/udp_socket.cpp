@@ -37,7 +37,15 @@ struct FamilySocket : std::enable_shared_from_this<FamilySocket> {
 
 class UdpSocket final : public DatagramSender {
  public:
-  UdpSocket(EventLoop& loop, DatagramHandler handler) : loop_(loop), handler_(std::move(handler)) {}
+  UdpSocket(EventLoop& loop, DatagramHandler handler, std::shared_ptr<Nat64PrefixCache> nat64)
+      : loop_(loop), handler_(std::move(handler)), nat64_(std::move(nat64)) {
+    if (!nat64_) return;
+    handler_ = [handler = std::move(handler_), nat64 = nat64_](const SocketAddress& source,
+                                                               ByteSpan datagram) {
+      const std::optional<Nat64Prefix>& prefix = nat64->get_prefix();
+      handler(prefix ? prefix->extract_address(source).value_or(source) : source, datagram);
+    };
+  }
 
   ~UdpSocket() override {
     for (const auto& family : families_) {
@@ -46,6 +54,16 @@ class UdpSocket final : public DatagramSender {
   }
 
   void send_datagram(const SocketAddress& destination, ByteSpan datagram) override {
+    // IPv4 is tried first each time, so that it is used as soon as the device has it again.
+    if (try_send_datagram(destination, datagram) || !nat64_ || !destination.is_ipv4()) return;
+    nat64_->refresh_prefix(destination);
+    if (const std::optional<Nat64Prefix>& prefix = nat64_->get_prefix())
+      try_send_datagram(prefix->embed_address(destination), datagram);
+  }
+
+ private:
+  /// Returns false if the device has no route to `destination`.
+  bool try_send_datagram(const SocketAddress& destination, ByteSpan datagram) {
     const auto endpoint = to_endpoint<udp::endpoint>(destination);
     std::shared_ptr<FamilySocket>& family = families_[destination.is_ipv4() ? 0 : 1];
     const bool is_first_use = !family;
@@ -54,24 +72,30 @@ class UdpSocket final : public DatagramSender {
     if (!family->socket.is_open()) {
       if (family->socket.open(endpoint.protocol(), error)) {
         if (is_first_use) log_error("cannot open a UDP socket: {}", error.message());
-        return;
+        return false;
       }
       family->socket.non_blocking(true);
       family->receive_next();
     }
     family->socket.send_to(asio::buffer(datagram.data(), datagram.size()), endpoint, 0, error);
+    return error != asio::error::network_unreachable && error != asio::error::host_unreachable;
   }
 
- private:
   EventLoop& loop_;
   DatagramHandler handler_;
+  std::shared_ptr<Nat64PrefixCache> nat64_;
   std::array<std::shared_ptr<FamilySocket>, 2> families_;
 };
 
 }  // namespace
 
 std::unique_ptr<DatagramSender> create_udp_socket(EventLoop& loop, DatagramHandler handler) {
-  return std::make_unique<UdpSocket>(loop, std::move(handler));
+  return std::make_unique<UdpSocket>(loop, std::move(handler), nullptr);
+}
+
+std::unique_ptr<DatagramSender> create_nat64_udp_socket(EventLoop& loop, DatagramHandler handler,
+                                                        std::shared_ptr<Nat64PrefixCache> nat64) {
+  return std::make_unique<UdpSocket>(loop, std::move(handler), std::move(nat64));
 }
 
 }  // namespace cuckoo::platform

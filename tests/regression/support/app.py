@@ -83,6 +83,7 @@ class Device:
         self._fault_directory = self.sandbox.directory / f"{name}-faults"
         self._fault_directory.mkdir()
         self._cut_id = None
+        self.wrapper = []  # A command prefix for its apps.
         self.reboot()
 
     def start_app(self, ticket=""):
@@ -90,7 +91,7 @@ class Device:
         library = self.sandbox.compile_program("disk_faults.c", "-shared", "-fPIC",
                                                links_libcuckoo=False)
         return App(self.sandbox.start_process(
-            self.name, [program, self.spool_directory, ticket, *self.urls],
+            self.name, [*self.wrapper, program, self.spool_directory, ticket, *self.urls],
             {"LD_PRELOAD": str(library), "FAULTY_DISK": str(self.disk),
              "FAULT_DIRECTORY": str(self._fault_directory)},
             stdin=subprocess.PIPE, stdout=subprocess.PIPE, bufsize=0))
