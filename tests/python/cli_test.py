@@ -29,6 +29,30 @@ class CliTest(unittest.TestCase):
     def get_json(self, *arguments: str) -> Any:
         return json.loads(self.get_output(*arguments, "--json"))
 
+    def test_sets_the_song_and_controls_a_member(self) -> None:
+        room_id = self.get_json("room", "create")["room_id"]
+        self.get_output("room", "set-song", room_id, "own", "--duration-s=1.01", "--track-hash=h")
+        self.assertEqual(self.get_json("room", "show", room_id)["song"],
+                         {"id": "own", "track_hash": "h", "frame_count": 51})
+        self.assertIn("--duration-s", self.cluster.run_cli("room", "set-song", room_id, "x").stderr)
+        join_room(self.cluster, room_id, "Zoë")
+
+        def get_members() -> list[tuple[bool, float]]:
+            members = self.get_json("room", "show", room_id)["members"]
+            return [(member["is_muted"], member["gain_db"]) for member in members]
+
+        user_id = self.get_json("room", "show", room_id)["members"][0]["user_id"]
+        self.get_output("room", "mute", room_id, user_id)
+        self.get_output("room", "gain", room_id, user_id, "-6.5")
+        self.assertEqual(get_members(), [(True, -6.5)])
+        self.get_output("room", "unmute", room_id, user_id)
+        for gain_db in ("13", "nan"):
+            self.assertEqual(
+                self.cluster.run_cli("room", "gain", room_id, user_id, gain_db).returncode, 2)
+        self.assertEqual(get_members(), [(False, -6.5)])
+        self.get_output("room", "remove", room_id, user_id)
+        self.assertEqual(get_members(), [])
+
     def test_records_exports_and_deletes_a_take(self) -> None:
         room_id = self.get_json("room", "create", "--seats", "2")["room_id"]
         singer = join_room(self.cluster, room_id, "Zoë")

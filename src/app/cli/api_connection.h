@@ -59,6 +59,7 @@ Result<api::Take> wait_until_take_finished(const ApiConnection& connection, Take
 
 void register_room_commands(CLI::App& app, Context& context);
 void register_invitation_commands(CLI::App& room_command, Context& context);
+void register_member_commands(CLI::App& room, Context& context);
 void register_song_commands(CLI::App& app, Context& context);
 void register_take_commands(CLI::App& app, Context& context);
 void register_take_export_command(CLI::App& take_command, Context& context);

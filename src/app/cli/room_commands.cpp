@@ -32,15 +32,18 @@ void print_room(const api::Room& room) {
       {"standbys", fmt::to_string(fmt::join(room.standbys(), ", "))},
   });
   if (room.members().empty()) return;
-  Table rows = {{}, {"MEMBER", "ROLE", "CONNECTED", "MUTED", "ROUND TRIP", "CONCEALED", "NAME"}};
+  Table rows = {
+      {},
+      {"MEMBER", "ROLE", "CONNECTED", "MUTED", "GAIN", "ROUND TRIP", "CONCEALED", "USER", "NAME"}};
   for (const api::RoomMember& member : room.members()) {
     const pb::LinkReport& link = member.link();
     rows.push_back({std::to_string(member.id()), api::format_enum(member.role()),
                     member.is_connected() ? "yes" : "no", member.is_muted() ? "yes" : "no",
+                    fmt::format("{:g} dB", member.gain_db()),
                     fmt::format("{} ms", link.round_trip_us() / 1000),
                     fmt::format("{}/{}", link.concealed_frames(),
                                 link.concealed_frames() + link.mixed_frames()),
-                    quote_text(member.name())});
+                    quote_text(member.user_id()), quote_text(member.name())});
   }
   print_table(rows);
 }
@@ -164,6 +167,7 @@ void register_room_commands(CLI::App& app, Context& context) {
   register_ticket_command(room, context);
   register_invitation_commands(room, context);
   register_playback_commands(room, context);
+  register_member_commands(room, context);
 }
 
 }  // namespace cuckoo::cli
