@@ -10,9 +10,9 @@ const OVERRIDING_NAME = "Eve\u2069\u202e";
 
 async function checkNameDoesNotReorderOthers({ page }) {
   await page.getByRole("link", { name: "Rooms" }).click();
-  await page.getByText("Bo", { exact: true }).waitFor();
+  await page.getByText("Bo", { exact: true }).first().waitFor();
   const offsets = await page
-    .locator("bdi")
+    .locator("td:nth-child(5) bdi")
     .evaluateAll((names) => names.map((name) => name.getBoundingClientRect().right));
   assert.ok(offsets[0] < offsets[1] && offsets[1] < offsets[2], String(offsets));
 }
@@ -37,13 +37,13 @@ async function checkProxyError({ page }) {
 
 async function checkClosedRoom({ page, cluster, take }) {
   await page.goto(`${cluster.origin}/#room=${take.roomId}`);
-  await page.locator("tr", { hasText: "Ann" }).waitFor();
+  await page.locator("tr", { hasText: "Ann" }).first().waitFor();
   // The room's take waits 20 s for this singer.
   take.singers[0].catch(() => {});
   take.singers[0].child.kill("SIGKILL");
   await cluster.runCommand("room", "close", take.roomId);
   await page.locator(".title .badge", { hasText: "closed" }).waitFor();
-  const badges = page.locator("tr", { has: page.locator("bdi") }).locator(".badge");
+  const badges = page.locator("table", { hasText: "Round trip" }).locator(".badge");
   assert.deepEqual(new Set(await badges.allTextContents()), new Set(["room closed"]));
   await page.getByRole("link", { name: "Cluster" }).click();
   await page.locator(".statistic", { hasText: /^Rooms0/ }).waitFor();

@@ -10,6 +10,10 @@ function saveScreenshot(page, name) {
   return page.screenshot({ path: `${BUILD_DIRECTORY}/screenshots/${name}.png`, fullPage: true });
 }
 
+function findMemberRow(page, name) {
+  return page.locator("table", { hasText: "Round trip" }).locator("tr", { hasText: name });
+}
+
 async function checkSignIn({ page, cluster }) {
   await page.goto(cluster.origin);
   for (const apiKey of ["wrong", "誤り"]) {
@@ -30,9 +34,14 @@ async function checkSignIn({ page, cluster }) {
 
 async function checkLiveRoom({ page, take }) {
   await page.getByRole("link", { name: "Rooms" }).click();
-  await page.getByText(MARKUP_NAME).waitFor();
+  await page.getByText(MARKUP_NAME).first().waitFor();
+  const linkCell = page.locator("td", {
+    has: page.locator(".badge.bad", { hasText: /link loss/ }),
+  });
+  await linkCell.filter({ hasText: /山田 and [2-3] more/ }).waitFor();
+  await saveScreenshot(page, "rooms");
   await page.getByRole("link", { name: take.roomId }).click();
-  const findRow = (name) => page.locator("tr", { hasText: name });
+  const findRow = (name) => findMemberRow(page, name);
   await findRow("山田")
     .locator(".badge.bad", { hasText: /link loss/ })
     .waitFor();
@@ -53,7 +62,7 @@ async function checkPastLossIsNotShown({ page, cluster, take }) {
     return route.fulfill({ json: { ...room, members: [room.members[0]] } });
   });
   await page.reload();
-  const badge = page.locator("tr", { hasText: "Ann" }).locator(".badge");
+  const badge = findMemberRow(page, "Ann").locator(".badge");
   assert.equal(await badge.filter({ hasNotText: "measuring" }).textContent(), "good");
   await page.unrouteAll();
 }
@@ -138,6 +147,45 @@ async function checkSharePage({ page: consolePage, cluster, take, openPage }) {
   await page.getByText("This take cannot be shown").waitFor();
 }
 
+async function checkTakeOfClosedRoom({ page, cluster, take }) {
+  const [{ take_id: takeId }] = await cluster.queryJson("take", "list", take.roomId);
+  const { description } = await cluster.queryJson("take", "show", takeId);
+  await cluster.runCommand("room", "close", take.roomId);
+  await page.goto(cluster.origin);
+  const search = async (id, heading) => {
+    await page.getByLabel("User, take or room id").fill(id);
+    await page.keyboard.press("Enter");
+    await page.getByRole("heading", { name: heading }).waitFor();
+  };
+  await search(description.participants[2].user_id, "User");
+  await saveScreenshot(page, "user");
+  await page.getByRole("link", { name: takeId }).click();
+  const readCells = async (name) => {
+    const row = findMemberRow(page, name);
+    await row.locator(".badge").first().waitFor();
+    const [, link, ...figures] = await row.locator("td").allTextContents();
+    const [lagMs, roundTripMs, lost, late, downlink, gapMs] = figures.map(parseFloat);
+    return { link, lagMs, roundTripMs, lost, late, downlink, gapMs };
+  };
+  await page.getByRole("heading", { name: "Live" }).waitFor();
+  const [near, lossy, far] = await Promise.all(["Ann", "山田", MARKUP_NAME].map(readCells));
+  assert.match(lossy.link, /link loss/);
+  assert.ok(lossy.lost > near.lost + 3 && lossy.downlink > near.downlink, JSON.stringify(lossy));
+  assert.equal(lossy.gapMs, description.participants[1].link.longest_gap_ms);
+  // Each hears the other after both one-way delays and a frame, at the earliest.
+  assert.ok(far.roundTripMs >= 190 && Math.min(near.lagMs, far.lagMs) >= 10 + 95 + 20);
+  assert.equal(await page.locator("#view img").count(), 0);
+  await saveScreenshot(page, "take");
+
+  await search(take.roomId, "Room");
+  await page.getByText("not open").waitFor();
+  await page.getByRole("link", { name: takeId }).waitFor();
+  await search(takeId, "Live");
+  await search(`${take.roomId}-999`, "-999");
+  await page.getByRole("link", { name: "Find a user with this id" }).click();
+  await page.getByText("No finished take has a singer with this user id.").waitFor();
+}
+
 async function checkFullCluster({ page, cluster }) {
   await page.goto(cluster.origin);
   const isRefused = (error) => /no_capacity|free seats|capacity/.test(error.stderr);
@@ -146,7 +194,8 @@ async function checkFullCluster({ page, cluster }) {
   await waitUntil(async () => /cluster is full/.test((await cluster.runCommand("status")).stdout));
 }
 
-async function checkLossOfAllMixers({ page, cluster, take }) {
+async function checkLossOfAllMixers({ page, cluster }) {
+  const [{ room_id: roomId }] = await cluster.queryJson("room", "list");
   const { nodes, takeover_count: takeoverCount } = await cluster.queryJson("status");
   const mixers = nodes.filter((node) => node.role === "mixer");
   for (const { pid, state } of mixers) if (state !== "down") process.kill(pid, "SIGKILL");
@@ -166,7 +215,7 @@ async function checkLossOfAllMixers({ page, cluster, take }) {
     new Set(await page.locator("tbody .badge").allTextContents()),
     new Set(["unreachable"]),
   );
-  await page.goto(`${cluster.origin}/#room=${take.roomId}`);
+  await page.goto(`${cluster.origin}/#room=${roomId}`);
   await page.locator(".title .badge.bad", { hasText: "unreachable" }).waitFor();
   await saveScreenshot(page, "unreachable-room");
 }
@@ -193,6 +242,7 @@ test("the console on a real cluster", async (t) => {
     checkPaging,
     checkFailover,
     checkSharePage,
+    checkTakeOfClosedRoom,
     checkFullCluster,
     checkLossOfAllMixers,
   ];

@@ -40,5 +40,6 @@ export function callApi(path, options = {}, apiKey = sessionStorage.apiKey) {
   // No header can carry other characters.
   if (!/^[ -~]+$/.test(apiKey)) return Promise.reject(new ApiError(401, "Malformed API key"));
   const headers = { Authorization: `Bearer ${apiKey}`, "Content-Type": "application/json" };
-  return fetchJson(path, { ...options, headers });
+  // The API can be behind a proxy's path prefix, as this file is.
+  return fetchJson(new URL(`..${path}`, import.meta.url).href, { ...options, headers });
 }

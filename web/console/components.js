@@ -39,6 +39,31 @@ export function renderLink(route, content) {
   return createElement("a", { href: `#${new URLSearchParams(route)}` }, content);
 }
 
+/**
+ * @param {Record<string, string>} route Of the first page.
+ * @param {string | null} pageToken Of the current page.
+ * @param {string | null | undefined} nextToken
+ */
+export function renderPageLinks(route, pageToken, nextToken) {
+  return createElement(
+    "p",
+    { class: "toolbar" },
+    pageToken ? renderLink(route, "First page") : "",
+    nextToken ? renderLink({ ...route, page: nextToken }, "Next page") : "",
+  );
+}
+
+/** @param {string} id Has the form of a room's or a take's, as a user id can too. */
+export function renderUserSearch(id) {
+  return renderLink({ user: id }, "Find a user with this id");
+}
+
+/** @param {{name: string}[]} members */
+export function renderNames(members) {
+  const names = members.flatMap(({ name }) => [", ", createElement("bdi", {}, name || "erased")]);
+  return createElement("span", {}, ...names.slice(1));
+}
+
 /** @param {Child[]} children The heading's content, then what follows it on its line. */
 export function renderTitle(...[heading, ...details]) {
   return createElement("div", { class: "title" }, createElement("h1", {}, heading), ...details);

@@ -2,7 +2,10 @@ import { ApiError, callApi } from "./api.js";
 import { createClusterView } from "./cluster_view.js";
 import { createElement, getElement, patchChildren, showError } from "./dom.js";
 import { createRoomListView } from "./room_list_view.js";
-import { createRoomView, openSharePage } from "./room_view.js";
+import { createRoomView } from "./room_view.js";
+import { openSharePage } from "./take_table.js";
+import { createTakeView } from "./take_view.js";
+import { createUserView } from "./user_view.js";
 
 const REFRESH_INTERVAL_MS = 1000;
 const STALE_TIMEOUT_MS = 2000;
@@ -13,8 +16,10 @@ let navigationCount = 0;
 
 /** @param {URLSearchParams} route */
 function createView(route) {
-  const roomId = route.get("room");
+  const [roomId, takeId, userId] = ["room", "take", "user"].map((name) => route.get(name));
   if (roomId) return createRoomView(roomId);
+  if (takeId) return createTakeView(takeId);
+  if (userId) return createUserView(userId, route.get("page"));
   return route.has("rooms") ? createRoomListView(route) : createClusterView();
 }
 
@@ -91,8 +96,15 @@ function addSubmitHandler(selector, handleValue) {
   });
 }
 
+/** @param {string} id Anything but a room's or a take's is a user's. */
+function showSearchResult(id) {
+  const [, roomId, takeSuffix] = id.match(/^([\da-f]{16})(-\d+)?$/i) ?? [];
+  const kind = takeSuffix ? "take" : "room";
+  if (id) location.hash = `${new URLSearchParams({ [roomId ? kind : "user"]: id })}`;
+}
+
 addSubmitHandler("#sign-in", signIn);
-addSubmitHandler("#room-search", (room) => (location.hash = `${new URLSearchParams({ room })}`));
+addSubmitHandler("#search", showSearchResult);
 getElement("#sign-out").addEventListener("click", () => signOut(""));
 getElement("#view").addEventListener("click", (event) => {
   const takeId = /** @type {HTMLElement} */ (event.target).dataset.shareTake;

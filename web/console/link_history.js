@@ -1,4 +1,5 @@
 import { FRAMES_PER_SECOND } from "./format.js";
+import { computePercentages, diagnoseLink } from "./link_quality.js";
 
 /** Reports kept per member: one minute of refreshes. */
 export const HISTORY_LENGTH = 60;
@@ -11,30 +12,20 @@ const COUNTERS = /** @type {const} */ ([
 ]);
 
 /** @typedef {LinkReport & {timeMs: number}} TimedReport */
-/** @typedef {ReturnType<typeof computePercentages>} LinkPercentages */
 
 /**
  * Returns the percentages of the frames that were due between two reports.
  * @param {TimedReport} earlier
  * @param {TimedReport} later
  */
-function computePercentages(earlier, later) {
-  const [mixedCount, concealedCount, arrivedLateCount, playoutConcealedCount] = COUNTERS.map(
-    (name) => later[name] - earlier[name],
-  );
-  const lateCount = Math.min(concealedCount, arrivedLateCount);
-  const scale = 100 / Math.max(1, mixedCount + concealedCount);
-  const playedCount = ((later.timeMs - earlier.timeMs) / 1000) * FRAMES_PER_SECOND;
-  return {
-    uplink: scale * concealedCount,
-    late: scale * lateCount,
-    lost: scale * (concealedCount - lateCount),
-    downlink: (100 * playoutConcealedCount) / Math.max(1, playedCount, playoutConcealedCount),
-  };
+function compareReports(earlier, later) {
+  const counts = { ...later };
+  for (const name of COUNTERS) counts[name] -= earlier[name];
+  return computePercentages(counts, ((later.timeMs - earlier.timeMs) / 1000) * FRAMES_PER_SECOND);
 }
 
 /** Turns one member's cumulative counters into recent percentages. */
-export class LinkHistory {
+class LinkHistory {
   /** @type {TimedReport[]} */
   #reports = [];
 
@@ -57,14 +48,50 @@ export class LinkHistory {
   getRecentPercentages() {
     const last = this.#reports.at(-1);
     const first = last && this.#reports.find((report) => last.timeMs - report.timeMs <= WINDOW_MS);
-    return first && first !== last ? computePercentages(first, last) : null;
+    return first && first !== last ? compareReports(first, last) : null;
   }
 
   /** Returns the worse direction's concealed percentage between each two reports, oldest first. */
   getConcealedSeries() {
     return this.#reports.slice(1).map((report, index) => {
-      const { uplink, downlink } = computePercentages(this.#reports[index], report);
+      const { uplink, downlink } = compareReports(this.#reports[index], report);
       return Math.max(uplink, downlink);
     });
+  }
+}
+
+/** The histories of one room's members. */
+export class RoomHistory {
+  /** @type {Map<number, LinkHistory>} */
+  #histories = new Map();
+  #counterSource = "";
+
+  /** @param {Room} room */
+  addRoom(room) {
+    // Each mixer counts frames by itself, and from the start of a take.
+    const counterSource = `${room.primary} ${room.take_id}`;
+    if (this.#counterSource !== counterSource) this.#histories.clear();
+    this.#counterSource = counterSource;
+    for (const member of room.members) {
+      if (member.is_connected && member.link) this.getMemberHistory(member).addReport(member.link);
+    }
+  }
+
+  /** @param {RoomMember} member */
+  getMemberHistory({ id }) {
+    const history = this.#histories.get(id) ?? new LinkHistory();
+    this.#histories.set(id, history);
+    return history;
+  }
+
+  /**
+   * @param {RoomMember} member
+   * @returns {[string, Severity]}
+   */
+  diagnoseMember(member) {
+    if (member.is_connected === false) return ["disconnected", "bad"];
+    if (!member.is_connected || !member.link) return ["unknown", "muted"];
+    const percentages = this.getMemberHistory(member).getRecentPercentages();
+    return percentages ? diagnoseLink(member.link, percentages) : ["measuring", "muted"];
   }
 }

@@ -1,7 +1,15 @@
-import { classifyValue, renderBadge, renderMeter, renderNote, renderTable } from "./components.js";
+import { renderBadge, renderLink, renderMeter, renderNote, renderTable } from "./components.js";
 import { createElement } from "./dom.js";
 import { formatDelay } from "./format.js";
-import { HISTORY_LENGTH, LinkHistory } from "./link_history.js";
+import { HISTORY_LENGTH } from "./link_history.js";
+import {
+  MAX_ROUND_TRIP_US,
+  classifyPercent,
+  classifyRoundTrip,
+  renderPercent,
+} from "./link_quality.js";
+
+/** @typedef {import("./link_history.js").RoomHistory} RoomHistory */
 
 const COLUMNS = [
   "Member",
@@ -15,29 +23,7 @@ const COLUMNS = [
   "Drift",
   "Concealed, last minute",
 ];
-/** The failover promise holds up to this round trip. */
-const MAX_ROUND_TRIP_US = 180_000;
 const CHART_MAX_PERCENT = 20;
-
-/** @param {number} percent */
-function classifyPercent(percent) {
-  return classifyValue(percent, 1, 3);
-}
-
-/** @param {LinkReport} link */
-function classifyRoundTrip(link) {
-  return classifyValue(link.round_trip_us, 120_000, MAX_ROUND_TRIP_US);
-}
-
-/** @param {number} percent */
-function renderPercent(percent) {
-  const severity = classifyPercent(percent);
-  return createElement(
-    "span",
-    { class: severity === "good" ? "" : severity },
-    `${percent.toFixed(1)}%`,
-  );
-}
 
 /** @param {number[]} series */
 function renderHistoryChart(series) {
@@ -52,36 +38,18 @@ function renderHistoryChart(series) {
 }
 
 /**
- * Names the link's worst symptom.
- * @param {LinkReport} link
- * @param {import("./link_history.js").LinkPercentages} percentages
- */
-function renderDiagnosis(link, { uplink, late, lost, downlink }) {
-  for (const severity of /** @type {Severity[]} */ (["bad", "warning"])) {
-    if (classifyPercent(Math.max(uplink, downlink)) === severity) {
-      const uplinkSymptom = late > lost ? "late frames" : "uplink loss";
-      return renderBadge(downlink > uplink ? "downlink loss" : uplinkSymptom, severity);
-    }
-    if (classifyRoundTrip(link) === severity) return renderBadge("high delay", severity);
-  }
-  return renderBadge("good", "good");
-}
-
-/**
  * @param {RoomMember} member
- * @param {LinkHistory} history
+ * @param {RoomHistory} roomHistory
  */
-function renderLinkCells({ link, is_connected: isConnected }, history) {
-  if (!isConnected || !link) {
-    const badge =
-      isConnected === false ? renderBadge("disconnected", "bad") : renderBadge("unknown", "muted");
-    return [badge, ...COLUMNS.slice(2).fill("")];
-  }
-  history.addReport(link);
+function renderLinkCells(member, roomHistory) {
+  const { link } = member;
+  const badge = renderBadge(...roomHistory.diagnoseMember(member));
+  if (!member.is_connected || !link) return [badge, ...COLUMNS.slice(2).fill("")];
+  const history = roomHistory.getMemberHistory(member);
   const percentages = history.getRecentPercentages();
   const meter = renderMeter(link.round_trip_us / MAX_ROUND_TRIP_US, classifyRoundTrip(link));
   return [
-    percentages ? renderDiagnosis(link, percentages) : renderBadge("measuring", "muted"),
+    badge,
     createElement("div", {}, formatDelay(link.round_trip_us), meter),
     formatDelay(link.uplink_delay_us),
     formatDelay(link.playout_delay_us),
@@ -95,14 +63,13 @@ function renderLinkCells({ link, is_connected: isConnected }, history) {
 
 /**
  * @param {Room} room
- * @param {Map<number, LinkHistory>} histories By member id. Receives the members' reports.
+ * @param {RoomHistory} history
  */
-export function renderMemberTable(room, histories) {
+export function renderMemberTable(room, history) {
   const rows = room.members.map((member) => {
-    const history = histories.get(member.id) ?? new LinkHistory();
-    histories.set(member.id, history);
     const role = renderNote(member.is_muted ? `${member.role}, muted` : member.role);
-    const name = createElement("span", {}, createElement("bdi", {}, member.name), role);
+    const userLink = renderLink({ user: member.user_id }, createElement("bdi", {}, member.name));
+    const name = createElement("span", {}, userLink, role);
     // Members stop sending when the room closes, which the mixer counts as loss.
     if (room.is_closed)
       return [name, renderBadge("room closed", "muted"), ...COLUMNS.slice(2).fill("")];

@@ -1,14 +1,10 @@
 import { callApi } from "./api.js";
 import * as components from "./components.js";
 import { createElement } from "./dom.js";
-import { formatCount, formatDate, formatDelay, formatPosition } from "./format.js";
+import { formatCount, formatDelay, formatPosition } from "./format.js";
+import { RoomHistory } from "./link_history.js";
 import { renderMemberTable } from "./member_table.js";
-
-/** @param {string} takeId */
-export async function openSharePage(takeId) {
-  const link = await callApi(`/v1/takes/${takeId}/links`, { method: "POST", body: "{}" });
-  location.assign(link.share_path);
-}
+import { renderTakeTable } from "./take_table.js";
 
 /** @param {Room} room */
 function renderRoomStatistics(room) {
@@ -29,20 +25,8 @@ function renderRoomStatistics(room) {
   ]);
 }
 
-/** @param {TakeSummary} take */
-function renderTakeCells(take) {
-  const isFinished = take.state === "finished";
-  const attributes = { class: "secondary", "data-share-take": take.take_id };
-  return [
-    createElement("code", {}, take.take_id),
-    components.renderBadge(take.state, isFinished ? "muted" : "good"),
-    formatDate(take.started_unix_ms),
-    isFinished ? createElement("button", attributes, "Open share page") : "",
-  ];
-}
-
 /** @param {string} roomPath */
-async function renderTakeTable(roomPath) {
+async function loadTakeTable(roomPath) {
   let page = await callApi(`${roomPath}/takes`);
   /** @type {TakeSummary[]} */
   const takes = page.takes;
@@ -52,8 +36,7 @@ async function renderTakeTable(roomPath) {
     );
     takes.push(...page.takes);
   }
-  const rows = takes.reverse().map(renderTakeCells);
-  return components.renderTable(["Take", "State", "Started", ""], rows, "The room has no takes.");
+  return renderTakeTable(takes.reverse(), "The room has no takes.");
 }
 
 /**
@@ -62,8 +45,7 @@ async function renderTakeTable(roomPath) {
  */
 export function createRoomView(roomId) {
   const roomPath = `/v1/rooms/${encodeURIComponent(roomId)}`;
-  const histories = new Map();
-  let counterSource = "";
+  const history = new RoomHistory();
   // Takes load beside the refresh loop, so that slow stores do not delay the live figures.
   /** @type {Element} */
   let takeTable = components.renderNote("Loading");
@@ -71,7 +53,7 @@ export function createRoomView(roomId) {
   const refreshTakes = async () => {
     if (isLoadingTakes) return;
     isLoadingTakes = true;
-    takeTable = await renderTakeTable(roomPath).catch((error) =>
+    takeTable = await loadTakeTable(roomPath).catch((error) =>
       components.renderBanner(error.message),
     );
     isLoadingTakes = false;
@@ -87,15 +69,13 @@ export function createRoomView(roomId) {
     const badge = room
       ? components.renderPlaybackBadge(room)
       : components.renderBadge("not open", "muted");
-    // Each mixer counts frames by itself, and from the start of a take.
-    if (counterSource !== `${room?.primary} ${room?.take_id}`) histories.clear();
-    counterSource = `${room?.primary} ${room?.take_id}`;
+    if (room) history.addRoom(room);
     const liveSections = room
       ? [
           room.is_reachable ? "" : components.renderBanner(`${room.primary} does not answer.`),
           renderRoomStatistics(room),
           components.renderHeading("Members"),
-          renderMemberTable(room, histories),
+          renderMemberTable(room, history),
         ]
       : [];
     return [
@@ -103,6 +83,7 @@ export function createRoomView(roomId) {
       ...liveSections,
       components.renderHeading("Takes"),
       takeTable.cloneNode(true),
+      room ? "" : createElement("p", {}, components.renderUserSearch(roomId)),
     ];
   };
 }

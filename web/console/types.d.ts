@@ -39,20 +39,25 @@ interface ClusterStatus {
   is_stale: boolean;
 }
 
-interface LinkReport {
-  round_trip_us: number;
-  uplink_delay_us: number;
-  playout_delay_us: number;
-  drift_ppm: number;
+interface LinkCounts {
   mixed_frames: number;
   concealed_frames: number;
   late_frames: number;
   playout_concealed_frames: number;
+}
+
+interface LinkReport extends LinkCounts {
+  round_trip_us: number;
+  uplink_delay_us: number;
+  playout_delay_us: number;
+  drift_ppm: number;
   longest_gap_ms: number;
+  is_partial: boolean;
 }
 
 interface RoomMember {
   id: number;
+  user_id: string;
   name: string;
   role: string;
   is_muted: boolean;
@@ -79,18 +84,43 @@ interface TakeSummary {
   take_id: string;
   state: string;
   started_unix_ms: number;
+  song?: { id: string } | null;
+  frame_count: number;
+  singers: { name: string }[];
+}
+
+interface FrameRun {
+  first_frame_index: number;
+  frame_count: number;
+}
+
+interface Stem {
+  member_id: number;
+  frame_count: number;
+  holes: FrameRun[];
+  missing_ranges: FrameRun[];
+  unverified_timing_from?: object | null;
 }
 
 interface Participant {
   member_id: number;
+  user_id: string;
   name: string;
+  is_complete: boolean;
+  link?: LinkReport | null;
 }
 
 interface Take {
+  take_id: string;
+  revision: number;
+  is_complete: boolean;
+  stems: Stem[];
   state: string;
   frame_count: number;
   manifest_revision: number;
   description: {
+    room_id: string;
+    is_interrupted: boolean;
     song?: { id: string } | null;
     started_unix_ms: number;
     participants: Participant[];
