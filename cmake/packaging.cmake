@@ -2,7 +2,7 @@
 include(GNUInstallDirs)
 
 install(TARGETS cuckoo cuckoo-harness cuckoo-fault-node)
-install(DIRECTORY deploy/config deploy/prometheus workloads
+install(DIRECTORY deploy/config deploy/nginx deploy/prometheus workloads
         DESTINATION ${CMAKE_INSTALL_DATADIR}/cuckoo)
 # The room page's client. It exists after scripts/build-browser, which scripts/package runs.
 install(DIRECTORY ${PROJECT_BINARY_DIR}/share/cuckoo/browser DESTINATION share/cuckoo OPTIONAL)

@@ -44,12 +44,12 @@ function createSharedState() {
 }
 
 /** @param {unknown} text */
-function parseOrigin(text) {
-  const origin = String(text).replace(/\/$/, "");
-  if (/^https?:\/\/[^/?#@\s]+$/.test(origin)) return origin;
+function parseBaseUrl(text) {
+  const url = String(text).replace(/\/+$/, "");
+  if (/^https?:\/\/[^/?#@\s]+(\/[^?#\s]*)?$/i.test(url)) return url;
   throw new CuckooError(
     "invalid_argument",
-    `coordinators has "${text}", not http(s)://HOST[:PORT]`,
+    `coordinators has "${text}", not http(s)://HOST[:PORT][/PATH]`,
   );
 }
 
@@ -60,7 +60,7 @@ function parseOrigin(text) {
 export function checkSessionOptions(options) {
   const { coordinators, spoolName = "default" } = options ?? {};
   if (!Array.isArray(coordinators) || coordinators.length === 0) {
-    throw new CuckooError("invalid_argument", "coordinators must be a non-empty array of origins");
+    throw new CuckooError("invalid_argument", "coordinators must be a non-empty array of URLs");
   }
   if (!/^[\w-]{1,64}$/.test(spoolName)) {
     throw new CuckooError("invalid_argument", "spoolName must be 1 to 64 letters, digits, _ and -");
@@ -73,7 +73,7 @@ export function checkSessionOptions(options) {
         "Cross-Origin-Embedder-Policy: require-corp",
     );
   }
-  return { coordinators: coordinators.map(parseOrigin), spoolName };
+  return { coordinators: coordinators.map(parseBaseUrl), spoolName };
 }
 
 /** The page's end of the session's Worker and the spool's. */

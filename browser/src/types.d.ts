@@ -27,7 +27,7 @@ export class CuckooError extends Error {
 }
 
 export interface SpoolOptions {
-  /** Origins of one cluster's coordinators, such as "https://stage.example.com:7400". */
+  /** URLs of one cluster's coordinators, such as "https://app.example.com/karaoke". */
   coordinators: string[];
   /** A site that uses several clusters needs a name for each. Default: "default". */
   spoolName?: string;

@@ -47,7 +47,7 @@ typedef void (*CuckooBackingReader)(void* user_data, int64_t position, float* sa
                                     size_t sample_count);
 
 typedef struct CuckooConfig {
-  const char* const* coordinators; /* Origins, such as "https://stage.example.com:7400". */
+  const char* const* coordinators; /* URLs, such as "https://example.com/karaoke". */
   size_t coordinator_count;
   const char* ticket;  /* From the app's backend. It names the room, the user and the role. */
   const char* ca_file; /* PEM certificates for https. NULL: the system's. */

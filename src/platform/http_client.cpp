@@ -34,14 +34,15 @@ class Exchange : public std::enable_shared_from_this<Exchange> {
   /// Returns the response without its body.
   Future<Result<http::Response>> send_request(http::Request request, Time deadline,
                                               uint64_t max_body_bytes) {
-    const Result<http::Origin> origin = http::parse_origin(origin_);
+    const Result<http::Origin> origin = http::parse_base_url(origin_);
     if (!origin) co_return origin.error();
     request.headers.emplace("host", origin->address);
     if (request.method != "GET" || !request.body.empty()) {
       request.headers["content-length"] = std::to_string(request.body.size());
     }
     const Result<std::string> header = format_http_header(
-        fmt::format("{} {} HTTP/1.1", request.method, request.target), request.headers);
+        fmt::format("{} {}{} HTTP/1.1", request.method, origin->path_prefix, request.target),
+        request.headers);
     if (!header) co_return header.error();
     const Result<StreamPointer> stream = co_await acquire_stream(*origin, deadline);
     if (!stream) co_return stream.error();

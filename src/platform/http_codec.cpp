@@ -24,6 +24,19 @@ struct GrowingBody : beast::http::string_body {
 template <bool kIsRequest>
 using BeastParser = beast::http::parser<kIsRequest, GrowingBody>;
 
+std::string normalize_header_value(beast::http::field name, const std::string& value) {
+  switch (name) {
+    case beast::http::field::accept:
+    case beast::http::field::accept_encoding:
+    case beast::http::field::content_type:
+    case beast::http::field::expect:
+    case beast::http::field::range:
+      return http::to_lower_case(value);
+    default:
+      return value;
+  }
+}
+
 template <bool kIsRequest>
 void copy_headers(const BeastParser<kIsRequest>& parser, HttpParser::Message& message) {
   if constexpr (kIsRequest) {
@@ -33,10 +46,8 @@ void copy_headers(const BeastParser<kIsRequest>& parser, HttpParser::Message& me
     message.status = parser.get().result_int();
   }
   for (const auto& field : parser.get()) {
-    std::string name = field.name_string();
-    std::ranges::transform(name, name.begin(), [](uint8_t letter) { return std::tolower(letter); });
-    std::string& value = message.headers[name];
-    value += (value.empty() ? "" : ", ") + std::string(field.value());
+    std::string& value = message.headers[http::to_lower_case(field.name_string())];
+    value += (value.empty() ? "" : ", ") + normalize_header_value(field.name(), field.value());
   }
   message.is_http_1_1 = parser.get().version() == 11;
   message.keeps_alive = message.is_http_1_1 && parser.keep_alive();

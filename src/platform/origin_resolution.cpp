@@ -35,7 +35,7 @@ Detached resolve_origin(EventLoop& loop, std::string address,
 Future<> wait_for_origin_addresses(EventLoop& loop, const std::vector<std::string>& origins) {
   std::vector<std::string> addresses;
   for (const std::string& text : origins) {
-    if (const Result<http::Origin> origin = http::parse_origin(text))
+    if (const Result<http::Origin> origin = http::parse_base_url(text))
       addresses.push_back(origin->address);
   }
   const auto lookups = std::make_shared<OriginLookups>();

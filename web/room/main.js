@@ -21,7 +21,7 @@ const ROLE_DESCRIPTIONS = {
 const JOIN_TIMEOUT_MS = 20_000;
 
 const token = location.hash.slice(1);
-const coordinators = [location.origin];
+const coordinators = [new URL("..", import.meta.url).href];
 
 /** @param {"name-form" | "microphone-check" | "stage" | "ended"} name */
 function showScreen(name) {

@@ -16,12 +16,11 @@ struct InviteOptions {
   pb::NewInvitation invitation;
 };
 
-Result<std::string> choose_link_origin(const ApiConnection& connection, std::string origin) {
+Result<std::string> choose_link_origin(const ApiConnection& connection, const std::string& origin) {
   if (origin.empty()) return connection.config.coordinators.front();
-  if (const Result<http::Origin> parsed = http::parse_origin(origin); !parsed)
+  if (const Result<http::Origin> parsed = http::parse_base_url(origin); !parsed)
     return Error{ErrorCode::kInvalidArgument, "--origin: " + parsed.error().message};
-  if (origin.ends_with('/')) origin.pop_back();
-  return origin;
+  return http::remove_trailing_slashes(origin);
 }
 
 Result<RoomId> choose_room(const ApiConnection& connection, const InviteOptions& options) {

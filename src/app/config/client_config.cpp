@@ -23,9 +23,9 @@ Result<ClientConfig> load_client_config(const std::filesystem::path& path) {
   };
   if (config.coordinators.empty()) return make_error("coordinators must list at least one URL");
   for (std::string& coordinator : config.coordinators) {
-    const Result<http::Origin> origin = http::parse_origin(coordinator);
+    const Result<http::Origin> origin = http::parse_base_url(coordinator);
     if (!origin) return make_error("coordinators: " + origin.error().message);
-    if (coordinator.ends_with('/')) coordinator.pop_back();
+    coordinator = http::remove_trailing_slashes(coordinator);
   }
   return config;
 }

@@ -76,7 +76,7 @@ TEST_F(ConfigTest, LoadsWhatItSaved) {
 
 TEST_F(ConfigTest, RefusesMalformedCoordinatorUrls) {
   for (const std::string url :
-       {"localhost:1", "http://", "http://a:", "http://a:65536", "http://a/b"}) {
+       {"localhost:1", "http://", "http://a:", "http://a:65536", "http://a/b?c"}) {
     EXPECT_THAT(load_client_config(write_file("coordinators = '" + url + "'")).error().message,
                 HasSubstr("coordinators: URL \"" + url));
   }

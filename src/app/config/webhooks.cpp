@@ -25,7 +25,7 @@ Status split_webhook_url(const std::string& url, bool allows_plain_http, Webhook
   if (!config.target.starts_with('/')) config.target.insert(0, "/");
   const Result<http::Origin> origin = http::parse_origin(config.origin);
   const auto is_valid = [](uint8_t byte) { return std::isgraph(byte) != 0 && byte != '#'; };
-  if (scheme_end == std::string::npos || !origin || !std::ranges::all_of(url, is_valid)) {
+  if (!origin || !std::ranges::all_of(url, is_valid)) {
     return make_webhook_error(config, "url",
                               "expected https://HOST[:PORT][/PATH][?QUERY], percent-encoded, and "
                               "without a user name or fragment");

@@ -2,6 +2,7 @@
 
 #include "app/node/room_page.h"
 #include "coordinator/http/cors.h"
+#include "coordinator/http/path_normalizer.h"
 #include "platform/browser/rotating_certificate.h"
 #include "platform/server/child_process.h"
 #include "protocol/api/api.pb.h"
@@ -52,8 +53,9 @@ Result<http::Handler> add_browser_api(const ServiceContext& context, http::Handl
   const std::filesystem::path client_directory =
       platform::get_program_path().parent_path().parent_path() / "share/cuckoo/browser";
   handler = add_room_page(client_directory, std::move(handler));
-  return coordinator::add_cors(context.config.allowed_origins,
-                               CertificateHandler(context, std::move(handler)));
+  return coordinator::add_cors(
+      context.config.allowed_origins,
+      coordinator::add_path_normalization(CertificateHandler(context, std::move(handler))));
 }
 
 }  // namespace cuckoo::node

@@ -54,10 +54,9 @@ Future<http::Response> answer_monitoring_request(const MonitoredNode& node,
     return make_ready_future(http::Response{
         status, {{"content-type", "text/plain; version=0.0.4; charset=utf-8"}}, std::move(body)});
   };
+  const std::string presented_token = http::get_bearer_token(request.headers);
   const auto is_presented = [&](const std::string& token) {
-    return protocol::is_equal_in_constant_time(
-        as_byte_span("Bearer " + token),
-        as_byte_span(http::get_header(request.headers, "authorization")));
+    return protocol::is_equal_in_constant_time(as_byte_span(token), as_byte_span(presented_token));
   };
   const std::string path = request.target.substr(0, request.target.find('?'));
   if (path == "/healthz") return respond(200, "ok\n");

@@ -11,7 +11,8 @@ namespace cuckoo::http {
 
 inline constexpr const char* kLyricsContentType = "text/x-lrc";
 
-/// Names are lower case. Repeated fields are joined with ", ".
+/// Names are lower case, as are the received values that consist of tokens: Accept,
+/// Accept-Encoding, Content-Type, Expect and Range. Repeated fields are joined with ", ".
 using Headers = std::map<std::string, std::string>;
 
 /// Returns the next part of a streamed body, or an empty string at its end. The next call is made
@@ -43,10 +44,16 @@ struct Response {
 /// Returns an empty string if the header is absent.
 std::string get_header(const Headers& headers, const std::string& name);
 
+/// Returns the token of "Authorization: Bearer TOKEN", or an empty string.
+std::string get_bearer_token(const Headers& headers);
+
+/// For tokens, which ignore the case of ASCII letters in any locale.
+std::string to_lower_case(std::string text);
+
 /// Answers one request. The server omits the body of a response to HEAD.
 using Handler = std::function<Future<Response>(Request)>;
 
-/// `origin` is "http://HOST[:PORT]" or "https://HOST[:PORT]". Any HTTP status is a success. A call
+/// `origin` is a URL for parse_base_url(). Any HTTP status is a success. A call
 /// fails with kUnavailable if the request certainly was not sent, with kInvalidArgument if it is
 /// malformed, and otherwise with kUnknownOutcome.
 class Client {
@@ -66,9 +73,15 @@ struct Origin {
   bool uses_tls = false;
   /// "HOST:PORT", with an IPv6 host in brackets.
   std::string address;
+  /// Precedes every request's target, as behind a reverse proxy. It has no trailing slash.
+  std::string path_prefix;
 };
 
-/// Accepts one trailing slash.
+/// Parses "http[s]://HOST[:PORT][/PATH]". The scheme can have any letter case.
+Result<Origin> parse_base_url(std::string_view text);
+/// As parse_base_url(), but refuses a path.
 Result<Origin> parse_origin(std::string_view text);
+/// Returns `url` ready for a path to be appended.
+std::string remove_trailing_slashes(std::string_view url);
 
 }  // namespace cuckoo::http

@@ -61,9 +61,9 @@ Status validate_coordinators(const CuckooConfig& config) {
   for (size_t index = 0; index < config.coordinator_count; ++index) {
     const std::string_view origin =
         config.coordinators[index] != nullptr ? config.coordinators[index] : "";
-    if (!http::parse_origin(origin)) {
-      return make_argument_error(
-          fmt::format("config.coordinators[{}] is not of the form http(s)://HOST:PORT", index));
+    if (!http::parse_base_url(origin)) {
+      return make_argument_error(fmt::format(
+          "config.coordinators[{}] is not of the form http[s]://HOST[:PORT][/PATH]", index));
     }
   }
   return {};

@@ -12,12 +12,7 @@ constexpr std::string_view kLinkLabel = "cuckoo link 1";
 constexpr std::string_view kUploadLabel = "cuckoo upload 1";
 
 Result<std::string> get_bearer_token(const http::Headers& headers, const std::string& credential) {
-  constexpr std::string_view kScheme = "Bearer ";
-  const std::string value = http::get_header(headers, "authorization");
-  if (value.size() > kScheme.size() &&
-      strncasecmp(value.c_str(), kScheme.data(), kScheme.size()) == 0) {
-    return value.substr(kScheme.size());
-  }
+  if (std::string token = http::get_bearer_token(headers); !token.empty()) return token;
   return Error{ErrorCode::kUnauthenticated,
                "the header \"Authorization: Bearer " + credential + "\" is required"};
 }
