@@ -685,6 +685,31 @@ paths:
           content: {application/json: {schema: {$ref: "#/components/schemas/TakePage"}}}
         default: {$ref: "#/components/responses/Error"}
 
+webhooks:
+  event:
+    post:
+      summary: One event, sent to each configured endpoint and signed as Standard Webhooks specifies
+      security: []
+      parameters:
+        - {name: webhook-id, in: header, required: true, schema: {type: string}}
+        - {name: webhook-timestamp, in: header, required: true, schema: {type: integer}}
+        - {name: webhook-signature, in: header, required: true, schema: {type: string}}
+      requestBody:
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [type, timestamp, data]
+              properties:
+                type:
+                  oneOf: [{$ref: "#/components/schemas/EventType"}, {const: events_lost}]
+                timestamp: {type: string, format: date-time}
+                data:
+                  description: Empty in events_lost.
+                  oneOf: [{$ref: "#/components/schemas/Event"}, {type: object, maxProperties: 0}]
+      responses:
+        "2XX": {description: Acknowledges the event. Any other response causes a retry.}
+
 components:
   securitySchemes:
     ApiKey: {type: http, scheme: bearer, description: The api_key of client.toml.}
@@ -1029,7 +1054,7 @@ components:
       properties:
         round_trip_us: {type: integer}
         uplink_delay_us: {type: integer}
-        playout_delay_us: {type: integer, description: From a frame's start to its playout.}
+        playout_delay_us: {type: integer, description: From a frame's end to its playout.}
         drift_ppm: {type: integer}
         mixed_frames: {type: integer}
         concealed_frames: {type: integer, description: Missed the mix; late or lost.}

@@ -3,6 +3,7 @@
 #include "base/bytes.h"
 #include "base/check.h"
 #include "coordinator/http/byte_range.h"
+#include "coordinator/http/path_normalizer.h"
 #include "protocol/api/api.pb.h"
 #include "protocol/api/json.h"
 #include "protocol/api/target.h"
@@ -24,5 +25,14 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   if (const auto range = coordinator::parse_byte_range(text, 1000)) {
     CUCKOO_CHECK(range->begin <= range->end && range->end <= 1000);
   }
+  if (const Result<http::Origin> url = http::parse_base_url(text)) {
+    const auto reparsed = http::parse_base_url("http://" + url->address + url->path_prefix + "/");
+    CUCKOO_CHECK(reparsed->address == url->address && reparsed->path_prefix == url->path_prefix);
+  }
+  const auto check_target = [&](const http::Request& request) {
+    CUCKOO_CHECK(!request.target.starts_with("//") && request.target.size() <= text.size());
+    return make_ready_future(http::Response());
+  };
+  coordinator::add_path_normalization(check_target)({.target = std::string(text)});
   return 0;
 }

@@ -71,7 +71,8 @@ def test_commands_and_links_work_behind_a_path_prefix(sandbox, cluster, session)
     part = session.get(BASE_URL + link["mix_path"], headers={"Range": "bytes=0-99"})
     assert (part.status_code, len(part.content)) == (206, 100)
 
-    share_url = re.search(r"https:\S+", sandbox.check_command("cuckoo", "take", "link", room.take_id))[0]
+    link_output = sandbox.check_command("cuckoo", "take", "link", room.take_id)
+    share_url = re.search(r"https:\S+", link_output)[0]
     invitation_url = query_json("room", "invite", room.id)["links"][0]["url"]
     for url in (BASE_URL, f"{BASE_URL}/console/", f"{BASE_URL}/room", invitation_url, share_url,
                 share_url.replace("?", "/?"), f"{BASE_URL}/{link['share_path']}"):
@@ -118,10 +119,11 @@ def test_tokens_can_have_any_letter_case(sandbox, new_cluster, monkeypatch):
     assert rooms.headers["content-type"] == "application/x-protobuf"
     assert send_get(f"{get_url('coordinator-0', METRICS_PORT)}/metrics").status == 200
 
-    with socket.create_connection(("127.0.0.1", get_port("coordinator-0", CLIENT_PORT)), 60) as peer:
-        peer.sendall(f"POST {room.path}/tickets HTTP/1.1\r\nHOST: localhost\r\nEXPECT: 100-Continue\r\n"
+    address = "127.0.0.1", get_port("coordinator-0", CLIENT_PORT)
+    with socket.create_connection(address, timeout=60) as peer:
+        peer.sendall(f"POST {room.path}/tickets HTTP/1.1\r\nHOST: localhost\r\n"
                      f"authorization: {authorization}\r\nTRANSFER-ENCODING: Chunked\r\n"
-                     "CONNECTION: Close\r\n\r\n".encode())
+                     "EXPECT: 100-Continue\r\nCONNECTION: Close\r\n\r\n".encode())
         reader = peer.makefile("rb")
         assert reader.readline().startswith(b"HTTP/1.1 100")
         peer.sendall(b'F\r\n{"user_id":"b"}\r\n0\r\n\r\n')

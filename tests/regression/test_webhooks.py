@@ -94,6 +94,31 @@ def test_events_outlast_the_receiver_and_the_sender(sandbox, new_cluster):
     assert list_requests(receiver, "/redirect") and not list_requests(receiver, "/followed")
 
 
+def test_recovery_of_the_cluster_is_reported_as_a_gap(sandbox, new_cluster):
+    secret = make_secret()
+    add_endpoint(new_cluster, "app", [secret], url=RECEIVER_URL)
+    receiver = start_receiver(sandbox, secret)
+    cluster = new_cluster.start()
+
+    def list_types():
+        return [record["payload"]["type"] for record in list_requests(receiver, "/")]
+
+    cluster.create_room()
+    wait_until(lambda: "room_created" in list_types(), "the first event")
+    assert "events_lost" not in list_types()
+    cluster.stop_node("etcd-0")
+    shutil.rmtree(cluster.get_data_directory("etcd-0"))
+    cluster.start_node("etcd-0")
+    cluster.wait_for_etcd_leader()
+    sandbox.check_command(
+        "cuckoo", "cluster", "recover", "--stores", ",".join(cluster.list_nodes("store")),
+        "--config", cluster.get_config_path("coordinator-0"))
+    cluster.wait_for_nodes()
+    cluster.create_room()
+    wait_until(lambda: "events_lost" in list_types() and list_types()[-1] == "room_created",
+               "the gap, and then the new room")
+
+
 @pytest.mark.parametrize("settings, secret, message", [
     ({"url": "http://app.invalid/hook"}, make_secret(), "needs https"),
     ({"url": "https://user:password@app.invalid/"}, make_secret(), "without a user name"),

@@ -43,8 +43,10 @@ Detached WebhookSender::follow_cursor() {
       change_time = scheduler_.now();
     if (key_revision != 0 && scheduler_.now() < change_time + kTakeoverTimeout) continue;
     co_await run_session(*entry);
-    if (std::exchange(session_, nullptr))
-      log_info("stopped sending the webhook {}", endpoint_.name);
+    if (!std::exchange(session_, nullptr)) continue;
+    log_info("stopped sending the webhook {}", endpoint_.name);
+    // So that another indexer is first.
+    co_await scheduler_.sleep_for(2 * kWebhookCursorInterval);
   }
 }
 
@@ -79,6 +81,9 @@ Future<> WebhookSender::run_session(cluster::KeyValue entry) {
                                                    .read_time = scheduler_.now()});
       read_feed(session_);
     }
+    if (scheduler_.now() - session_->no_response_time.value_or(scheduler_.now()) >
+        kNoResponseTimeout)
+      co_return Unit();
     session_->expiry_time = expiry_time;
     start_requests(session_);
     co_await scheduler_.sleep_for(kWebhookCursorInterval);
@@ -193,6 +198,8 @@ Future<bool> WebhookSender::send_message(SessionPointer session, WebhookMessage 
       make_webhook_request(endpoint_, std::move(message), scheduler_.get_wall_time());
   const Result<http::Response> response =
       co_await endpoint_.client->send_request(endpoint_.origin, request, kRequestTimeout);
+  if (response) session->no_response_time.reset();
+  if (!response && !session->no_response_time) session->no_response_time = scheduler_.now();
   size_t& limit = session->concurrency_limit;
   if (response && response->status / 100 == 2) {
     ++delivery_count_;

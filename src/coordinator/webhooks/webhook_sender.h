@@ -17,6 +17,8 @@ namespace cuckoo::coordinator {
 class WebhookSender {
  public:
   static constexpr Duration kTakeoverTimeout = 5s;
+  /// A session that gets no response for this long ends, because another indexer may have a route.
+  static constexpr Duration kNoResponseTimeout = 2min;
   static constexpr Duration kRequestTimeout = 15s;
   static constexpr Duration kMaxRetryDelay = 60s;
   static constexpr size_t kMinConcurrency = 4;
@@ -49,6 +51,8 @@ class WebhookSender {
     std::map<RoomId, int> failure_counts;
     size_t request_count = 0;
     size_t concurrency_limit = kMinConcurrency;
+    /// When the first request since the last response failed.
+    std::optional<Time> no_response_time;
     /// From a Retry-After header.
     Time resume_time;
     bool is_starting_requests = false;

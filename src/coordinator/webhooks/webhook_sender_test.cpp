@@ -106,6 +106,13 @@ TEST_F(WebhookTest, AnotherNodeTakesOverFromADeadSender) {
   EXPECT_EQ(receiver_.gap_count, 0);
 }
 
+TEST_F(WebhookTest, AnotherNodeTakesOverFromASenderWithoutARouteToTheReceiver) {
+  restart_nodes();
+  simulation_.network.add_partition({get_host(find_sender_index())}, {"receiver-0"});
+  add_load(500, 50);
+  EXPECT_TRUE(wait_for_delivery(receiver_, WebhookSender::kNoResponseTimeout + 30s));
+}
+
 TEST_F(WebhookTest, ErasureCoversEventsThatWaitForARetry) {
   receiver_.set_status(503);
   restart_nodes();
