@@ -1,10 +1,26 @@
-# CHECK-13: the tests on a real sound server are not in CI
+# CHECK-13: the tests on a real sound server were not in CI (fixed)
 
-Both failed in one of two runs of their whole stage, with up to 16 tests in parallel (measured). Alone, on a loaded machine, each had passed at least ten times.
+Both failed in one of two runs of their whole stage, and were taken out of CI as unreliable. Each failure was a bug of the product. All figures are measured.
 
-| Test | Failure |
+## Firefox froze
+
+`firefox_test.js` hung in 8 of 36 runs, with three at a time on three busy cores. **Wrong guesses:** the page's leave, and the driver. The page's main thread answered nothing.
+
+In gdb, that thread waited on a futex below a DOM call, and `GraphRunner`, the audio thread, waited for a mutex. The build has no symbols. The client read `AudioContext.outputLatency`
+at each status outside a song, which fits hangs at the start and after the song. We infer that Firefox 153 asks PulseAudio for the latency while it holds a lock that the audio callback needs.
+
+| Page loads | Frozen |
 |---|---|
-| `test_two_stored_songs_are_sung_on_the_beat` | ALSA reported underruns, and no frame was verified in 120 s. The device's buffer of 10 ms does not grow after underruns, which is the likely cause |
-| `firefox_check.js` | It hung for 3 minutes after the native singer had exited. Whether the page's leave or the driver hung is not known |
+| Reading `outputLatency` | 5 of 6 runs of up to 6 loads |
+| Not reading it | 0 of 54 loads |
 
-They run by hand, with the other test that sings through the device, until those causes are fixed.
+Firefox on Linux now starts from 40 ms, and the measured latency replaces that. Its own figure had been wrong by -145 to -10 ms. A deadlock cannot be detected without causing it, so the client tests the user agent.
+
+## `cuckoo sing --device` got only underruns
+
+Its buffers were fixed at 10 ms, and its audio thread had normal priority, so on a loaded machine no frame was verified in 120 s.
+
+| Option | Outcome |
+|---|---|
+| Larger buffers for all | Not built: every singer would pay the lag |
+| Real-time priority where it is permitted, and buffers that double at the third underrun in 5 s | Kept. Neither was measured alone |

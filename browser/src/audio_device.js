@@ -9,6 +9,15 @@ const DEVICE_RATES_HZ = [44100, SAMPLE_RATE_HZ];
 const MAX_CALLBACK_DELAY_MS = 30;
 /** For browsers that do not report it. */
 const DEFAULT_INPUT_LATENCY_MS = 10;
+const DEFAULT_OUTPUT_LATENCY_MS = 40;
+
+/** @param {AudioContext} context */
+function readOutputLatencyMs(context) {
+  // Reading outputLatency can deadlock the page with the audio thread: journal/bug-CHECK-13-*.md.
+  const isFirefoxOnLinux = /\(X11;.*\bFirefox\//.test(navigator.userAgent);
+  const latency = isFirefoxOnLinux ? undefined : context.outputLatency;
+  return latency === undefined ? DEFAULT_OUTPUT_LATENCY_MS : 1000 * latency;
+}
 
 function createContext() {
   const context = new AudioContext({ latencyHint: "interactive" });
@@ -147,7 +156,7 @@ export class AudioDevice {
     /** @type {MediaTrackSettings & { latency?: number } | undefined} */
     const settings = this.#track?.getSettings();
     const inputMs = settings?.latency ? 1000 * settings.latency : DEFAULT_INPUT_LATENCY_MS;
-    const outputMs = 1000 * (context.baseLatency + (context.outputLatency ?? 0));
+    const outputMs = 1000 * context.baseLatency + readOutputLatencyMs(context);
     Atomics.store(shared.inputLatencyUs, 0, settings ? 1000 * inputMs : 0);
     Atomics.store(shared.outputLatencyUs, 0, 1000 * outputMs);
   }

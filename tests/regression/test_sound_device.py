@@ -5,7 +5,6 @@ import signal
 import wave
 
 import numpy as np
-import pytest
 
 from support.polling import DEFAULT_TIMEOUT_S, wait_until
 
@@ -67,7 +66,6 @@ def measure_verified_offsets_ms(sandbox, take, track):
             for start in (index * FRAME_SAMPLES for index in sorted(indices))]
 
 
-@pytest.mark.idle_cores
 def test_two_stored_songs_are_sung_on_the_beat(sandbox, room):
     singer = start_singer(sandbox, room, "speaker")
     for song_number in (1, 2):
@@ -83,7 +81,6 @@ def test_two_stored_songs_are_sung_on_the_beat(sandbox, room):
     assert f"take {room.take_id}\n" in singer.log_path.read_text()
 
 
-@pytest.mark.idle_cores
 def test_take_is_unverified_with_headphones(sandbox, room):
     singer = start_singer(sandbox, room, "silence")
     room.start_take()

@@ -86,9 +86,9 @@ class DeviceSinger final : public client::ClientObserver {
     if (client_) path_.exchange_with(*client_, loop_.now());
     monitored_path_.poll(client_ ? &*client_ : nullptr);
     log_echo_changes();
-    if (status_ && !is_leaving_ && !device_->is_running()) {
-      status_ = Error{ErrorCode::kUnavailable, "the sound device has stopped"};
-      leave_room();
+    if (status_ && !is_leaving_) {
+      status_ = device_->maintain_stream(loop_.now());
+      if (!status_) leave_room();
     }
     loop_.schedule_after(kDevicePollInterval, [this] { poll_device(); });
   }

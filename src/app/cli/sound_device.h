@@ -17,8 +17,9 @@ class SoundDevice {
 
   /// Returns once no callback is running.
   virtual ~SoundDevice() = default;
-  /// False once the stream has failed, as when the device is unplugged.
-  [[nodiscard]] virtual bool is_running() const = 0;
+  /// Call this periodically. Reopens the stream with larger buffers after repeated underruns. Fails
+  /// once the stream has, as when the device is unplugged.
+  virtual Status maintain_stream(Time now) = 0;
 };
 
 /// An empty name selects the system's default. The error for an unknown one lists the others.
