@@ -196,7 +196,7 @@ TEST(SlowPromisedLimitTest, FailoverToAStandbyThatWasPausedAtTheRoomsCreation) {
 }
 
 TEST(SlowPromisedLimitTest, PrimaryDiesWhileItsNewStandbyIsPaused) {
-  expect_known_miss("MISS-80", measure_gap_after_paused_creation_ms(5.05), kPromisedGapMs);
+  EXPECT_LE(measure_gap_after_paused_creation_ms(5.05), kPromisedGapMs);
 }
 
 TEST(SlowPromisedLimitTest, OneWayCutOfAPrimaryThatHasJustTakenOver) {

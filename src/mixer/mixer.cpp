@@ -327,6 +327,7 @@ class MixerNode final : public Mixer {
     status.set_seat_limit(peers_.get_seat_limit());
     status.set_load_share(peers_.compute_load_share());
     status.set_is_draining(context_.is_draining);
+    *status.mutable_clock() = peers_.read_own_clock();
     status.set_lacks_stores(!context_.take_writer.get_refusal_reason().empty());
     for (const ThreadHandle& thread : threads_) {
       if (thread.is_hung()) continue;

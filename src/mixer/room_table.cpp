@@ -181,7 +181,7 @@ Result<pb::Empty> RoomTable::sync_room(const pb::SyncRoomRequest& request) {
   if (std::cmp_greater(record->state().settings().seat_count(), count_free_standby_seats(*thread)))
     return Error{ErrorCode::kNoCapacity, "the mixer has no space for another standby room"};
   const auto standby =
-      add_room(thread->get_index(), std::move(record), RoomTime(Duration(request.room_time_ns())));
+      add_room(thread->get_index(), std::move(record), context_.peers.estimate_room_time(request));
   if (!standby) return standby.error();
   (*standby)->start_as_standby(request);
   return pb::Empty();

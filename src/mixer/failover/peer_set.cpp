@@ -160,6 +160,7 @@ Detached PeerSet::read_roster() {
 
 Detached PeerSet::poll_peer(pb::NodeRecord node) {
   const pb::PeerStatusRequest request;
+  const Time request_time = environment_.scheduler.now();
   auto status = co_await environment_.transport.call<pb::PeerStatus>(node.rpc_address(), request,
                                                                      kPeerPollInterval);
   const auto peer = peers_.find(node.id());
@@ -167,6 +168,7 @@ Detached PeerSet::poll_peer(pb::NodeRecord node) {
   peer->second.status.reset();
   if (std::exchange(peer->second.is_silent, !status) != !status) update_lost_peers();
   if (!status) co_return;
+  peer->second.clock.record_reading(status->clock(), request_time, environment_.scheduler.now());
   peer->second.seat_limit = status->seat_limit();
   peer->second.load_share = status->load_share();
   peer->second.status = std::move(*status);
@@ -206,6 +208,21 @@ double PeerSet::compute_reserve_share(pb::MixerLoss loss) const {
 bool PeerSet::can_cover_loss(pb::MixerLoss loss) const {
   if (loss == pb::MIXER_LOSS_TWO_MIXERS) return usable_peer_count_ >= kMinPeersForTwoLosses;
   return usable_peer_count_ > 0 && (loss != pb::MIXER_LOSS_RACK || racks_.has_racks());
+}
+
+pb::ClockReading PeerSet::read_own_clock() const {
+  pb::ClockReading reading;
+  reading.set_incarnation(directory_.get_self().incarnation());
+  reading.set_time_ns(environment_.scheduler.now().time_since_epoch().count());
+  return reading;
+}
+
+RoomTime PeerSet::estimate_room_time(const pb::SyncRoomRequest& request) const {
+  const Time now = environment_.scheduler.now();
+  Time send_time = now;
+  for (const auto& [node_id, peer] : peers_)
+    send_time = peer.clock.convert_reading(request.clock(), send_time);
+  return RoomTime(Duration(request.room_time_ns()) + (now - send_time));
 }
 
 Future<bool> PeerSet::check_reachable(std::string node_id) const {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "cluster/node_directory.h"
+#include "mixer/failover/peer_clock.h"
 #include "mixer/failover/peer_rpc.pb.h"
 #include "mixer/failover/rack_tracker.h"
 #include "protocol/mixer_rpc.pb.h"
@@ -27,6 +28,7 @@ class PeerSet {
     bool is_silent = false;
     /// It is silent, in a lost rack. Shares leave it out before its registration ends.
     bool is_lost = false;
+    PeerClock clock;
   };
 
   /// `seat_limit` is the sum over all mix threads.
@@ -59,6 +61,10 @@ class PeerSet {
   [[nodiscard]] bool has_left(const pb::MixerEndpoint& endpoint) const;
   /// True if the endpoint's mixer is in this mixer's rack, and the cluster has other racks.
   [[nodiscard]] bool is_excluded_by_rack(const pb::MixerEndpoint& endpoint) const;
+
+  [[nodiscard]] pb::ClockReading read_own_clock() const;
+  /// The room time now, however long `request` was held up, if its sender is a peer.
+  [[nodiscard]] RoomTime estimate_room_time(const pb::SyncRoomRequest& request) const;
 
   [[nodiscard]] Future<bool> check_reachable(std::string node_id) const;
 

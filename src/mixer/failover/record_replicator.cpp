@@ -45,6 +45,7 @@ pb::SyncRoomRequest RecordReplicator::make_sync_request() const {
   pb::SyncRoomRequest request;
   request.set_record(room_.get_record().SerializeAsString());
   request.set_room_time_ns(room_.get_room_time().time_since_epoch().count());
+  *request.mutable_clock() = room_.get_context().peers.read_own_clock();
   timeout_proposer_.export_timers(request);
   return request;
 }

@@ -4,7 +4,7 @@
 
 namespace cuckoo::mixer {
 namespace {
-/// A new standby's room clock is behind by the delay of its first request.
+/// A new standby that has not polled this mixer yet is behind by the delay of its first request.
 constexpr Duration kMaxFirstSyncDelay = 30ms;
 /// A repeated sync cannot overtake the first, and only adds to the load of a standby that is slow.
 constexpr Duration kSyncTimeout = 3s;
@@ -162,6 +162,7 @@ Detached StandbySync::run_sync(Sync sync) {
   if (is_slow && standby->second.sequence != sync.sequence) co_return;
   if (std::exchange(standby->second.may_have_late_clock, false) && is_slow) {
     sync.request.set_room_time_ns(sync.request.room_time_ns() + delay.count());
+    *sync.request.mutable_clock() = context_.peers.read_own_clock();
     run_sync(std::move(sync));
   }
 }

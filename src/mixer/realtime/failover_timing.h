@@ -32,5 +32,7 @@ inline constexpr Duration kWarmUpTime = 6 * kFrameDuration;
 inline constexpr Duration kRankDelay = 6 * kHeartbeatInterval;
 /// An overload or a loss of etcd moves a room once it has lasted one to two times this long.
 inline constexpr Duration kSlowTransferTimeout = 4 * kOwnershipTimeout;
+/// Two servers' monotonic clocks differ in rate by less than one part in this many.
+inline constexpr int64_t kClockRateTolerance = 1000;
 
 }  // namespace cuckoo::mixer

@@ -9,8 +9,6 @@ namespace {
 
 /// Bounds how far a client can push the epoch counter in one step.
 constexpr uint32_t kMaxEpochStep = 8;
-/// Two servers' monotonic clocks differ in rate by less than one part in this many.
-constexpr int64_t kClockRateTolerance = 1000;
 /// Shorter than the notice period of a seek that another mixer announces.
 constexpr Duration kUnclaimedMixTimeout = 250ms;
 /// Outlasts one lost periodic beacon.

@@ -63,7 +63,8 @@ void HostedRoom::receive_sync(const pb::SyncRoomRequest& request, ArenaRecord re
       record->state().sequence() > get_state().sequence() && log_->was_dropped(*record))
     return remove_room();
   // The request that set the room clock may have been held up for longer than this one.
-  const Time clock_origin = context_.environment.scheduler.now() - Duration(request.room_time_ns());
+  const Time clock_origin = context_.environment.scheduler.now() -
+                            context_.peers.estimate_room_time(request).time_since_epoch();
   if (clock_origin < snapshot_.clock_origin - 1ms) handle_.correct_clock(clock_origin);
   const auto self = shared_from_this();
   log_->adopt_record(std::move(record));
