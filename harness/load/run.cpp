@@ -368,16 +368,13 @@ class Run {
       const Result<history::TakeContent> content = co_await read_take(api, take_id);
       if (!content) status = content.error();
     } else {
-      // A link is valid on every coordinator, so a player that loses one uses the next.
-      const size_t first_index = random_.draw_index(origins.size());
+      // A player whose coordinator dies asks for another link, which a live one answers.
       for (size_t attempt = 0; attempt < origins.size(); ++attempt) {
-        const std::string& origin = origins[(first_index + attempt) % origins.size()];
-        status =
-            co_await download_mix(api, control_host_.get_http_client(), origin, take_id, nullptr);
+        status = co_await download_mix(api, control_host_.get_http_client(), take_id, nullptr);
         if (!status.has_error(ErrorCode::kUnavailable) &&
             !status.has_error(ErrorCode::kUnknownOutcome))
           break;
-        log_info("a playback through {} failed: {}", origin, status.error().message);
+        log_info("a playback failed: {}", status.error().message);
       }
     }
     if (!status)
@@ -447,10 +444,10 @@ class Run {
     if (room == history_.rooms.end()) return;
     std::ofstream file(options_.take_path, std::ios::binary);
     Status status;
-    for (const std::string& origin : access_.coordinator_addresses) {
+    for (size_t attempt = 0; attempt < access_.coordinator_addresses.size(); ++attempt) {
       file.seekp(0);
       status = wait_for(download_mix(create_api_client(access_.coordinator_addresses),
-                                     control_host_.get_http_client(), origin,
+                                     control_host_.get_http_client(),
                                      {room->room_id, room->takes.front().number}, &file));
       if (status && file.flush()) return;
     }

@@ -32,15 +32,15 @@ Future<Result<history::TakeContent>> read_take(api_client::ApiClient api, TakeId
   }
 }
 
-Future<Status> download_mix(api_client::ApiClient api, http::Client& http_client,
-                            std::string origin, TakeId take_id, std::ostream* output) {
+Future<Status> download_mix(api_client::ApiClient api, http::Client& http_client, TakeId take_id,
+                            std::ostream* output) {
   constexpr Duration kTimeout = 30s;
   const api::NewLink new_link;
   const Result<api::Link> link = co_await api.create_link(take_id, new_link);
   if (!link) co_return link.error();
   const http::Request request{.target = link->mix_path()};
   const Result<http::Response> response =
-      co_await http_client.open_stream(std::move(origin), request, kTimeout, kTimeout);
+      co_await http_client.open_stream(api.get_preferred_origin(), request, kTimeout, kTimeout);
   if (!response) co_return response.error();
   if (response->status != 200) co_return api::parse_error_response(*response);
   while (true) {

@@ -9,9 +9,9 @@ namespace cuckoo::load {
 Future<Result<history::TakeContent>> read_take(api_client::ApiClient api, TakeId take_id,
                                                uint32_t revision = 0);
 
-/// Streams a take's rendered mix from the coordinator at `origin` through a share link, as a player
-/// does, and writes it to `output` unless that is null.
-Future<Status> download_mix(api_client::ApiClient api, http::Client& http_client,
-                            std::string origin, TakeId take_id, std::ostream* output);
+/// Streams a take's rendered mix through a share link, from the coordinator that created the
+/// link, and writes it to `output` unless that is null.
+Future<Status> download_mix(api_client::ApiClient api, http::Client& http_client, TakeId take_id,
+                            std::ostream* output);
 
 }  // namespace cuckoo::load

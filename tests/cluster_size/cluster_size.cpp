@@ -7,8 +7,6 @@
 namespace cuckoo::test {
 namespace {
 
-constexpr Duration kCountingPeriod = 2s;
-
 std::string get_mixer_id(size_t index) { return load::NodeRef{load::Role::kMixer, index}.get_id(); }
 
 class UnequalCluster {
@@ -48,14 +46,15 @@ class UnequalCluster {
     }
   }
 
-  void count_traffic(ClusterUsage& usage) {
+  void count_traffic(const UsageOptions& options, ClusterUsage& usage) {
     using Traffic = simulator::Network::Traffic;
+    simulation_.world.run_for(options.settle_time);
     const auto before = simulation_.network.count_traffic();
-    simulation_.world.run_for(kCountingPeriod);
+    simulation_.world.run_for(options.counting_period);
     const auto after = simulation_.network.count_traffic();
     const auto compute_rate = [&](const std::string& host, uint64_t Traffic::* count) {
       return static_cast<double>(after.at(host).*count - before.at(host).*count) /
-             to_seconds(kCountingPeriod);
+             to_seconds(options.counting_period);
     };
     for (const auto& [host, traffic] : before) {
       for (size_t index = 0; index < usage.roles.size(); ++index) {
@@ -95,11 +94,11 @@ class UnequalCluster {
 
 }  // namespace
 
-ClusterUsage measure_cluster_usage(size_t mixer_count, size_t store_count, double load_fraction) {
-  UnequalCluster cluster(mixer_count, store_count);
+ClusterUsage measure_cluster_usage(const UsageOptions& options) {
+  UnequalCluster cluster(options.mixer_count, options.store_count);
   ClusterUsage usage;
-  cluster.create_rooms(load_fraction, usage);
-  cluster.count_traffic(usage);
+  cluster.create_rooms(options.load_fraction, usage);
+  cluster.count_traffic(options, usage);
   return usage;
 }
 

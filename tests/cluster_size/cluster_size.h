@@ -4,6 +4,8 @@
 #include <cstddef>
 #include <vector>
 
+#include "base/time.h"
+
 namespace cuckoo::test {
 
 struct MixerUsage {
@@ -32,8 +34,17 @@ struct ClusterUsage {
   std::array<RoleUsage, 4> roles;
 };
 
+struct UsageOptions {
+  size_t mixer_count = 0;
+  size_t store_count = 3;
+  /// The part of the mixers' capacity that empty rooms of 2 to 8 seats fill.
+  double load_fraction = 0.7;
+  /// From the last room's creation to the start of the count.
+  Duration settle_time{};
+  Duration counting_period = 2s;
+};
+
 /// Simulates mixers of 120, 240 and 480 seats in racks of five, with three coordinators.
-/// Fills `load_fraction` of their capacity with empty rooms of 2 to 8 seats, then counts for 2 s.
-ClusterUsage measure_cluster_usage(size_t mixer_count, size_t store_count, double load_fraction);
+ClusterUsage measure_cluster_usage(const UsageOptions& options);
 
 }  // namespace cuckoo::test

@@ -17,7 +17,7 @@ const RoleUsage& get_role_usage(const ClusterUsage& usage, load::Role role) {
 class ClusterSizeTest : public testing::TestWithParam<size_t> {};
 
 TEST_P(ClusterSizeTest, MixerCostIsBoundedAndPlacementIsEven) {
-  const ClusterUsage usage = measure_cluster_usage(GetParam(), 3, 0.7);
+  const ClusterUsage usage = measure_cluster_usage({.mixer_count = GetParam()});
   const auto expect_range = [](const char* name, double value, double minimum, double maximum) {
     fmt::print("{}: {:.4g}\n", name, value);
     EXPECT_GE(value, minimum) << name;
@@ -56,6 +56,37 @@ INSTANTIATE_TEST_SUITE_P(Slow, ClusterSizeTest, testing::Values(30, 100),
 // These take minutes.
 INSTANTIATE_TEST_SUITE_P(DISABLED_Large, ClusterSizeTest, testing::Values(300, 1000),
                          testing::PrintToStringParamName());
+
+// This takes ten minutes and 10 GB. Smaller clusters poll more often per node, so none can stand
+// in.
+TEST(DISABLED_ClusterGrowthTest, NoNodeHasMoreTrafficWith1000MixersThanWith300) {
+  const auto measure_usage = [](size_t mixer_count, size_t store_count) {
+    return measure_cluster_usage({mixer_count, store_count, 0.3, 3s, 6s});
+  };
+  const ClusterUsage small = measure_usage(300, 100);
+  const ClusterUsage large = measure_usage(1000, 300);
+  const auto get_heartbeat_rate = [](const ClusterUsage& usage) {
+    return std::ranges::max(usage.mixers, {}, &MixerUsage::heartbeats_per_second)
+        .heartbeats_per_second;
+  };
+  const auto expect_no_growth = [](const std::string& name, double small_rate, double large_rate) {
+    // Periods of different lengths do not divide the counting period alike.
+    constexpr double kTolerance = 1.05;
+    fmt::print("{} a second: {:.0f}, then {:.0f}\n", name, small_rate, large_rate);
+    EXPECT_LE(large_rate, small_rate * kTolerance) << name;
+  };
+  expect_no_growth("heartbeats", get_heartbeat_rate(small), get_heartbeat_rate(large));
+  for (const load::Role role : {load::Role::kMixer, load::Role::kStore, load::Role::kCoordinator}) {
+    const RoleUsage& before = get_role_usage(small, role);
+    const RoleUsage& after = get_role_usage(large, role);
+    const std::string name = load::get_role_name(role);
+    expect_no_growth(name + " messages", before.messages_per_second, after.messages_per_second);
+    expect_no_growth(name + " bytes", before.bytes_per_second, after.bytes_per_second);
+  }
+  fmt::print("etcd messages a second: {:.0f}, then {:.0f}\n",
+             get_role_usage(small, load::Role::kEtcd).messages_per_second,
+             get_role_usage(large, load::Role::kEtcd).messages_per_second);
+}
 
 }  // namespace
 }  // namespace cuckoo::test

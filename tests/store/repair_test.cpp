@@ -223,6 +223,31 @@ TEST(Fault, DeadStoresAreReplacedAndThenRemovedFromTheMap) {
   EXPECT_EQ(cluster.get_map()->stores_size(), 3);
 }
 
+TEST(Fault, AnotherRackMayFailOnceTheReturnedStoresAreActive) {
+  // The copies that replace the first rack are incomplete when it returns.
+  StoreCluster cluster(6, 1, {.repair_bytes_per_second = 20e3}, 2);
+  const std::vector<TakeId> take_ids = cluster.record_takes(200);
+  for (const size_t index : {0, 1}) cluster.kill_store(index);
+  cluster.run_for(20s);
+  const auto count_shared_rack_groups = [&] {
+    uint32_t count = 0;
+    const auto statuses = cluster.wait_for(cluster.get_client().get_store_statuses());
+    for (const pb::StoreStatus& status : *statuses) count += status.shared_rack_group_count();
+    return count;
+  };
+  EXPECT_EQ(count_shared_rack_groups(), kGroupCount);
+  for (const size_t index : {0, 1}) cluster.start_store(index);
+  for (int round = 0; cluster.get_store_state(0) != pb::STORE_STATE_ACTIVE ||
+                      cluster.get_store_state(1) != pb::STORE_STATE_ACTIVE;
+       ++round) {
+    ASSERT_LT(round, 100);
+    cluster.run_for(200ms);
+  }
+  EXPECT_EQ(count_shared_rack_groups(), 0);
+  for (const size_t index : {2, 3}) cluster.kill_store(index);
+  EXPECT_TRUE(cluster.verify_takes(take_ids));
+}
+
 TEST(Fault, AllStoresCanBeReplacedByAddingAndDraining) {
   StoreCluster cluster;
   const auto drain_store = [&](const std::string& id) {

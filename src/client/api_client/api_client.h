@@ -66,6 +66,10 @@ class ApiClient {
 
   /// True once any coordinator has answered a call, even with an error.
   [[nodiscard]] bool has_received_response() const { return pool_.has_received_response(); }
+  /// The coordinator that last answered, which can serve a link's paths.
+  [[nodiscard]] const std::string& get_preferred_origin() const {
+    return pool_.get_preferred_origin();
+  }
 
  private:
   Random& random_;

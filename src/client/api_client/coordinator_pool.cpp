@@ -205,6 +205,10 @@ Future<Result<http::Response>> CoordinatorPool::send_request(
       ->start_call();
 }
 
+const std::string& CoordinatorPool::get_preferred_origin() const {
+  return state_->origins.at(state_->preferred_index);
+}
+
 bool CoordinatorPool::is_offline() const { return state_->is_offline; }
 
 bool CoordinatorPool::has_received_response() const { return state_->has_received_response; }

@@ -61,6 +61,8 @@ class CoordinatorPool {
         }));
   }
 
+  /// Where the next call starts. Requires an origin.
+  [[nodiscard]] const std::string& get_preferred_origin() const;
   /// True if the last attempt of any call got no response at all.
   [[nodiscard]] bool is_offline() const;
   /// True once any attempt has got a response, with any status.
