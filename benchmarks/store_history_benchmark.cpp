@@ -112,6 +112,7 @@ Usage measure_usage(ProcessStores& stores) {
   Usage usage;
   for (ProcessStores::Node& store : stores.get_stores()) {
     usage.cpu_seconds += to_seconds(store.process.measure_usage().cpu_time) / kReplicaCount;
+    if (!store.process.child) continue;
     std::ifstream counters(fmt::format("/proc/{}/io", store.process.child->get_pid()));
     double count = 0;
     for (std::string name; counters >> name >> count;) {

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "store/replica/manifest_loader.h"
+#include "store/replica/seal_input_loader.h"
 #include "store/replica/seal_keys.h"
 
 namespace cuckoo::store {
@@ -63,7 +63,7 @@ class Sealer {
 
   Replica& replica_;
   SealKeys seal_keys_{replica_};
-  ManifestLoader loader_;
+  SealInputLoader loader_;
   TakeAssembler assembler_;
   std::map<TakeId, std::vector<Promise<Status>>> attempts_;
   uint64_t sealed_take_count_ = 0;

@@ -5,9 +5,9 @@
 namespace cuckoo::store {
 
 /// Reads the manifests that a seal builds on, and first copies those that this store lacks.
-class ManifestLoader {
+class SealInputLoader {
  public:
-  ManifestLoader(Replica& replica, BlobCopier& copier) : replica_(replica), copier_(copier) {}
+  SealInputLoader(Replica& replica, BlobCopier& copier) : replica_(replica), copier_(copier) {}
 
   /// Sets the base of `input`, and reduces its new_keys to those that the base lacks.
   Future<Status> load_base(pb::TakeState state, BlobKeys acknowledged_keys, AssemblyInput& input);

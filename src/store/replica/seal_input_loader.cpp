@@ -1,8 +1,8 @@
-#include "store/replica/manifest_loader.h"
+#include "store/replica/seal_input_loader.h"
 
 namespace cuckoo::store {
 
-Future<Result<SealedTake>> ManifestLoader::load_manifest(TakeId take_id, uint64_t manifest_id) {
+Future<Result<SealedTake>> SealInputLoader::load_manifest(TakeId take_id, uint64_t manifest_id) {
   std::optional<SealedTake> sealed;
   const auto read_own_copy = [&](DiskReader& reader) {
     sealed = read_manifest(reader, take_id, manifest_id);
@@ -18,7 +18,7 @@ Future<Result<SealedTake>> ManifestLoader::load_manifest(TakeId take_id, uint64_
   co_return std::move(*sealed);
 }
 
-Future<Result<SealedTake>> ManifestLoader::load_proposal(pb::TakeState state) {
+Future<Result<SealedTake>> SealInputLoader::load_proposal(pb::TakeState state) {
   const TakeId take_id = to_take_id(state.take());
   Result<SealedTake> sealed = co_await load_manifest(take_id, state.proposal().manifest_id());
   if (!sealed) co_return sealed;
@@ -35,8 +35,8 @@ Future<Result<SealedTake>> ManifestLoader::load_proposal(pb::TakeState state) {
   co_return make_response(status, std::move(*sealed));
 }
 
-Future<Status> ManifestLoader::load_base(pb::TakeState state, BlobKeys acknowledged_keys,
-                                         AssemblyInput& input) {
+Future<Status> SealInputLoader::load_base(pb::TakeState state, BlobKeys acknowledged_keys,
+                                          AssemblyInput& input) {
   Result<SealedTake> base = co_await load_manifest(input.take_id, state.manifest_id());
   if (!base) co_return base.error();
   input.base = std::move(*base);
