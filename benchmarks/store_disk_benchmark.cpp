@@ -36,7 +36,7 @@ class DiskBenchmark {
         take_count_(take_count),
         chunk_count_(take_count * chunks_per_take) {}
 
-  void run_phases() {
+  void run_phases(bool moves_takes) {
     fmt::print("{:<8} {:>8} {:>14} {:>16} {:>8} {:>12} {:>13}\n", "phase", "wall s", "CPU us/frame",
                "written B/frame", "disk MB", "peak RSS MB", "write p99 ms");
     open_store();
@@ -45,6 +45,7 @@ class DiskBenchmark {
     measure_phase("restart", [&] { return open_store(); });
     measure_phase("read", [&] { return run_per_take(&DiskBenchmark::read_take); });
     measure_phase("scrub", [&] { return time_writes_during(scrub_blobs()); });
+    if (moves_takes) return measure_phase("move", [&] { return time_writes_during(move_takes()); });
     measure_phase("delete", [&] { return time_writes_during(delete_takes(2)); });
     measure_phase("expire", [&] { return time_writes_during(delete_takes(1)); });
   }
@@ -63,7 +64,7 @@ class DiskBenchmark {
     uint64_t byte_count = 0;
     for (const auto& entry :
          std::filesystem::recursive_directory_iterator(directory_ / subdirectory)) {
-      struct stat status {};
+      struct stat status{};
       if (stat(entry.path().c_str(), &status) == 0) byte_count += status.st_blocks * 512;
     }
     return byte_count;
@@ -193,6 +194,23 @@ class DiskBenchmark {
     co_return Status();
   }
 
+  /// As the archive does, 20 takes a second. Ends when the segments are gone.
+  Future<Status> move_takes() {
+    const auto move_take = [this](size_t index) {
+      return store_->run_write([take_id = get_take_id(index)](DiskTransaction& transaction) {
+        auto state = make_take_message<pb::TakeState>(take_id);
+        *state.mutable_archive()->mutable_chunks() = encode_blob_runs(
+            read_sealed_take(transaction, read_state(transaction, take_id)).value().chunk_keys);
+        state.mutable_archive()->set_is_moved(true);
+        state.set_is_deleted(true);
+        apply_state(transaction, state);
+      });
+    };
+    const Status status = co_await run_concurrently(take_count_, 1, move_take);
+    while (measure_disk_bytes("takes-v1/segments") > 1 << 20) co_await loop_.sleep_for(500ms);
+    co_return status;
+  }
+
   /// Deletes one take in `divisor`. Ends when the disk usage has not changed for 2 s.
   Future<Status> delete_takes(uint64_t divisor) {
     const auto delete_take = [this, divisor](size_t index) {
@@ -226,10 +244,12 @@ class DiskBenchmark {
 }  // namespace cuckoo::store
 
 int main(int argument_count, char** arguments) {
-  if (argument_count != 4 || std::filesystem::exists(arguments[1])) {
-    fmt::print(stderr, "usage: store_disk_benchmark NEW_DIRECTORY TAKE_COUNT CHUNKS_PER_TAKE\n");
+  const bool moves_takes = argument_count == 5 && std::string_view(arguments[4]) == "move";
+  if ((argument_count != 4 && !moves_takes) || std::filesystem::exists(arguments[1])) {
+    fmt::print(stderr,
+               "usage: store_disk_benchmark NEW_DIRECTORY TAKE_COUNT CHUNKS_PER_TAKE [move]\n");
     return 2;
   }
   cuckoo::store::DiskBenchmark(arguments[1], std::stoul(arguments[2]), std::stoul(arguments[3]))
-      .run_phases();
+      .run_phases(moves_takes);
 }

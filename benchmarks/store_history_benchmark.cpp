@@ -27,7 +27,7 @@ constexpr size_t kTakesPerUser = 10;
 constexpr size_t kTakesPerJob = 100;
 constexpr size_t kErasureCount = 2;
 /// Long enough for the stores to zero the blobs and purge their indexes.
-constexpr Duration kPurgeWindow = 20s;
+constexpr Duration kPurgeWindow = 30s;
 constexpr size_t kLiveRoomCount = 100;
 
 struct TakeShape {

@@ -93,6 +93,7 @@ class OverlayTransaction final : public store::DiskTransaction {
   void delete_record(std::string_view key) override { writes_[std::string(key)].reset(); }
   void purge_records(std::string_view) override {}
   void delete_blob(std::string_view key) override { delete_record(key); }
+  void retire_blob(std::string_view key) override { delete_record(key); }
 
   [[nodiscard]] bool has_writes() const override { return !writes_.empty(); }
   void discard_writes() { writes_.clear(); }

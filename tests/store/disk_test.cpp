@@ -11,6 +11,7 @@
 #include "platform/event_loop.h"
 #include "platform/files.h"
 #include "store/disk/database.h"
+#include "store/disk/retired_segments.h"
 #include "store/replica/take_table.h"
 #include "tests/store/store_cluster.h"
 
@@ -597,6 +598,31 @@ TEST_F(ClosedSegment, HalfDeletedSegmentIsPunchedOnAFullDisk) {
   EXPECT_EQ(std::ranges::count(*platform::read_file(segment_path, kSegmentBytes), '<'),
             kBlobCount / 2);
   expect_second_take_intact();
+}
+
+TEST_F(ClosedSegment, RetiredBlobsAreErasedLaterEvenAfterARestart) {
+  const auto retire_take = [&](uint32_t take_number) {
+    run_write([&](DiskTransaction& transaction) {
+      for (uint32_t index = take_number; index < kBlobCount; index += 2)
+        transaction.retire_blob(make_interleaved_key(index));
+      EXPECT_EQ(transaction.read_blob(make_interleaved_key(take_number)), std::nullopt);
+    });
+  };
+  retire_take(0);
+  EXPECT_EQ(reclaim_space(UINT64_MAX), 0);
+  run_write([](DiskReader& reader) {
+    const uint64_t now_unix_us = rocksdb::Env::Default()->NowMicros();
+    EXPECT_TRUE(find_due_mark(reader, now_unix_us + 30'000'000, UINT64_MAX));
+    EXPECT_TRUE(find_due_mark(reader, now_unix_us / 2, UINT64_MAX));
+  });
+  open_database();
+  reclaim_space(0);
+  EXPECT_EQ(std::ranges::count(*platform::read_file(segment_path, kSegmentBytes), '<'),
+            kBlobCount / 2);
+  expect_second_take_intact();
+  retire_take(1);
+  EXPECT_LE(reclaim_space(0), 3);
+  EXPECT_FALSE(fs::exists(segment_path));
 }
 
 TEST_F(ClosedSegment, ErasingAllItsBlobsSparesACommitThatIsNotIndexedYet) {

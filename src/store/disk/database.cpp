@@ -5,6 +5,7 @@
 #include "store/disk/erasure_plan.h"
 #include "store/disk/index_options.h"
 #include "store/disk/log_scrub.h"
+#include "store/disk/retired_segments.h"
 #include "store/disk/reverse_index.h"
 #include "store/disk/write_set.h"
 #include "store/replica/take_table.h"
@@ -148,6 +149,13 @@ class Database::Transaction final : public DiskTransaction {
   }
 
   void delete_blob(std::string_view key) override { try_delete_blob(key); }
+
+  void retire_blob(std::string_view key) override {
+    const std::optional<Extent> extent = find_extent(key);
+    if (!extent) return;
+    write_retirement_mark(*this, {extent->segment_id, database_.environment_.NowMicros()});
+    delete_record(key);
+  }
 
   [[nodiscard]] bool has_writes() const override { return !writes_.is_empty(); }
 
@@ -333,7 +341,7 @@ Result<bool> Database::erase_dead_extents(uint64_t free_bytes) {
   });
   if (!status.ok()) return to_error(status);
   // A scan that continued from the cursor has not seen the extents before it.
-  if (!plan) return first != Extent();
+  if (!plan) return first != Extent() ? true : queue_retired_blobs(free_bytes);
   const uint64_t segment_id = plan->dead_extents[0].segment_id;
   if (plan->prefers_compaction && compactor_.try_start(segment_id, free_bytes)) {
     erasure_cursor_ = {segment_id};
@@ -351,6 +359,24 @@ Result<bool> Database::erase_dead_extents(uint64_t free_bytes) {
   if (status.ok()) status = change_index([&] { return index_->Write({}, &batch); });
   if (!status.ok()) return to_error(status);
   return true;
+}
+
+Result<bool> Database::queue_retired_blobs(uint64_t free_bytes) {
+  std::optional<RetirementMark> mark;
+  rocksdb::WriteBatch batch;
+  rocksdb::Status status = run_read([&](DiskReader& reader) {
+    mark = find_due_mark(reader, environment_.NowMicros(), free_bytes);
+    if (mark) queue_dead_blobs(reader, mark->segment_id, batch);
+  });
+  if (status.ok() && mark) {
+    status = change_index([&] {
+      const rocksdb::Status read_status =
+          run_read([&](DiskReader& reader) { delete_retirement_mark(reader, *mark, batch); });
+      return read_status.ok() ? index_->Write({}, &batch) : read_status;
+    });
+  }
+  if (!status.ok()) return to_error(status);
+  return mark.has_value();
 }
 
 rocksdb::Status Database::purge_records(uint64_t free_bytes, std::atomic<bool>& is_canceled) {

@@ -53,6 +53,8 @@ class Database {
   rocksdb::Status open_index(rocksdb::WALRecoveryMode recovery_mode);
   /// Runs `change` while no other one runs, unless the index has failed before.
   rocksdb::Status change_index(const std::function<rocksdb::Status()>& change);
+  /// Queues one segment's retired blobs for erasure. Returns false if none are due.
+  Result<bool> queue_retired_blobs(uint64_t free_bytes);
   /// Empties the write buffer and the caches, so that their size depends on the load, not on
   /// uptime.
   rocksdb::Status flush_if_due();

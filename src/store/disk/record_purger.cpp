@@ -1,5 +1,7 @@
 #include "store/disk/record_purger.h"
 
+#include <rocksdb/sst_file_reader.h>
+
 #include <set>
 #include <thread>
 
@@ -68,20 +70,40 @@ struct TableRewrite {
   int output_level = 0;
 };
 
-/// Selects a table that can have one of `keys` as of `sequence`, and is not in `rewritten_names`.
-std::optional<TableRewrite> find_next_rewrite(rocksdb::DB& index, const std::set<std::string>& keys,
+/// True after a read error too.
+bool has_other_value(rocksdb::DB& index, const rocksdb::LiveFileMetaData& table,
+                     const RecordValues& values) {
+  rocksdb::SstFileReader reader(index.GetOptions());
+  if (!reader.Open(table.directory + "/" + table.relative_filename).ok()) return true;
+  const std::unique_ptr<rocksdb::Iterator> entry(reader.NewIterator(make_scan_options()));
+  return std::any_of(values.lower_bound(table.smallestkey), values.upper_bound(table.largestkey),
+                     [&](const auto& record) {
+                       entry->Seek(record.first);
+                       if (!entry->Valid()) return !entry->status().ok();
+                       return entry->key() == record.first &&
+                              record.second != entry->value().ToStringView();
+                     });
+}
+
+/// Selects a table that can have a value from before `sequence` which differs from `values`. Adds
+/// those that it finds to have none to `clean_names`.
+std::optional<TableRewrite> find_next_rewrite(rocksdb::DB& index, const RecordValues& values,
                                               uint64_t sequence,
-                                              const std::set<std::string>& rewritten_names) {
+                                              std::set<std::string>& clean_names) {
   std::vector<rocksdb::LiveFileMetaData> tables;
   index.GetLiveFilesMetaData(&tables);
   int base_level = index.NumberLevels() - 1;
   TableRewrite first_level;
   std::optional<TableRewrite> rewrite;
   for (const rocksdb::LiveFileMetaData& table : tables) {
-    const auto key = keys.lower_bound(table.smallestkey);
-    const bool is_due = key != keys.end() && *key <= table.largestkey &&
-                        table.smallest_seqno <= sequence &&
-                        !rewritten_names.contains(table.relative_filename);
+    const auto record = values.lower_bound(table.smallestkey);
+    bool is_due = record != values.end() && record->first <= table.largestkey &&
+                  table.smallest_seqno <= sequence &&
+                  !clean_names.contains(table.relative_filename);
+    if (is_due && !has_other_value(index, table, values)) {
+      clean_names.insert(table.relative_filename);
+      is_due = false;
+    }
     if (table.level != 0) base_level = std::min(base_level, table.level);
     if (is_due && table.level == 0) first_level.table_names.push_back(table.name);
     if (is_due && !rewrite) rewrite = {{table.name}, table.level};
@@ -91,20 +113,20 @@ std::optional<TableRewrite> find_next_rewrite(rocksdb::DB& index, const std::set
   return first_level.table_names.empty() ? rewrite : first_level;
 }
 
-/// Passes every version of `keys` through the compaction filter.
-rocksdb::Status rewrite_tables(rocksdb::DB& index, const std::set<std::string>& keys,
-                               uint64_t sequence, const std::atomic<bool>& is_canceled) {
+/// Passes every superseded version of `values` through the compaction filter.
+rocksdb::Status rewrite_tables(rocksdb::DB& index, const RecordValues& values, uint64_t sequence,
+                               const std::atomic<bool>& is_canceled) {
   rocksdb::CompactionOptions options;
   options.compression = rocksdb::kNoCompression;
   options.output_file_size_limit = index.GetOptions().target_file_size_base;
-  std::set<std::string> rewritten_names;
+  std::set<std::string> clean_names;
   std::vector<std::string> invalid_names;
-  while (const auto rewrite = find_next_rewrite(index, keys, sequence, rewritten_names)) {
+  while (const auto rewrite = find_next_rewrite(index, values, sequence, clean_names)) {
     if (is_canceled) return rocksdb::Status::Incomplete("the purge is canceled");
     std::vector<std::string> paths;
     const rocksdb::Status status =
         index.CompactFiles(options, rewrite->table_names, rewrite->output_level, -1, &paths);
-    for (const std::string& path : paths) rewritten_names.insert(path.substr(path.rfind('/') + 1));
+    for (const std::string& path : paths) clean_names.insert(path.substr(path.rfind('/') + 1));
     // A background compaction has replaced a table since it was listed, or is replacing it.
     const bool is_replaced =
         status.IsInvalidArgument() &&
@@ -163,24 +185,22 @@ void RecordPurger::set_current_values(std::shared_ptr<const CurrentValues> value
 rocksdb::Status RecordPurger::purge_selectively(rocksdb::DB& index, PurgeRequests& requests,
                                                 std::atomic<bool>& is_canceled) {
   const auto current = std::make_shared<CurrentValues>(CurrentValues{index});
-  std::set<std::string> keys;
   rocksdb::Status status;
   for (const auto& [prefix, value] : requests) {
     if (!status.ok() || prefix.size() != kTakePrefixBytes) continue;
-    keys.insert(prefix);
     status = read_optional_value(index, prefix, current->values[prefix]);
   }
   const uint64_t sequence = index.GetLatestSequenceNumber();
   // This also deletes the write-ahead logs.
   if (status.ok()) status = index.Flush({});
   set_current_values(current);
-  if (status.ok()) status = rewrite_tables(index, keys, sequence, is_canceled);
+  if (status.ok()) status = rewrite_tables(index, current->values, sequence, is_canceled);
   set_current_values(nullptr);
   for (const auto& [prefix, value] : requests) {
-    if (status.ok() && !keys.contains(prefix))
+    if (status.ok() && !current->values.contains(prefix))
       status = compact_range(index, prefix, get_prefix_end(prefix), is_canceled);
   }
-  for (const std::string& key : keys) {
+  for (const auto& [key, value] : current->values) {
     if (!current->is_unchanged(key)) requests.erase(key);
   }
   return status;

@@ -9,6 +9,9 @@
 
 namespace cuckoo::store {
 
+/// By key. Nothing stands for a deleted record.
+using RecordValues = std::map<std::string, std::optional<std::string>, std::less<>>;
+
 /// The record that stands for DiskTransaction::purge_records(prefix) until that is carried out.
 /// Each commit must give it another value.
 std::string make_purge_request_key(std::string_view prefix);
@@ -33,13 +36,13 @@ class RecordPurger final : public rocksdb::CompactionFilterFactory {
  private:
   class SupersededValueFilter;
 
-  /// The values of some records when a purge began. Nothing stands for a deleted record.
+  /// The values of some records when a purge began.
   struct CurrentValues {
     /// False after a read error too.
     [[nodiscard]] bool is_unchanged(const std::string& key) const;
 
     rocksdb::DB& index;
-    std::map<std::string, std::optional<std::string>, std::less<>> values;
+    RecordValues values;
   };
 
   /// Removes from `requests` those whose record has changed meanwhile.

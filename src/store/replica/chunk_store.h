@@ -62,6 +62,9 @@ class DiskTransaction : public DiskReader {
   /// The bytes of a replaced or deleted blob are removed from the disk soon afterwards.
   virtual void write_blob(std::string_view key, std::string_view bytes) = 0;
   virtual void delete_blob(std::string_view key) = 0;
+  /// The same with a longer delay, which costs much less if the blobs that were written at about
+  /// the same time follow.
+  virtual void retire_blob(std::string_view key) = 0;
   /// Includes the writes of earlier jobs that share this job's sync.
   [[nodiscard]] virtual bool has_writes() const = 0;
 };

@@ -46,6 +46,7 @@ class FenceCache::ObservedTransaction final : public DiskTransaction {
     inner_.write_blob(key, bytes);
   }
   void delete_blob(std::string_view key) override { inner_.delete_blob(key); }
+  void retire_blob(std::string_view key) override { inner_.retire_blob(key); }
   [[nodiscard]] bool has_writes() const override { return inner_.has_writes(); }
 
  private:

@@ -83,9 +83,11 @@ BlobKeys select_unreferenced_keys(DiskReader& reader, const pb::TakeState& state
   return keys;
 }
 
-void delete_blobs(DiskTransaction& transaction, TakeId take_id, const BlobKeys& keys) {
+void delete_blobs(DiskTransaction& transaction, TakeId take_id, const BlobKeys& keys,
+                  bool can_retire = false) {
   for (const BlobKey& key : keys) {
-    transaction.delete_blob(make_disk_key(take_id, key));
+    const std::string disk_key = make_disk_key(take_id, key);
+    can_retire ? transaction.retire_blob(disk_key) : transaction.delete_blob(disk_key);
   }
   set_mark(transaction, TakeIndex::kUnrevised, take_id, false);
   const std::string prefix = make_take_key(TakeIndex::kQuotas, take_id);
@@ -350,7 +352,7 @@ bool reconcile_blobs(DiskTransaction& transaction, const pb::TakeState& state) {
     const size_t kept_count =
         std::erase_if(keys, [&](const BlobKey& key) { return may_keep_blob(state, key); });
     set_late_chunk_mark(transaction, take_id, kept_count != 0);
-    delete_blobs(transaction, take_id, keys);
+    delete_blobs(transaction, take_id, keys, is_moved(state) && state.erased_member_ids().empty());
     return true;
   }
   const std::optional<SealedTake> sealed = read_sealed_take(transaction, state);
