@@ -1,6 +1,7 @@
 #pragma once
 
 #include "store/client/quorum.h"
+#include "store/client/state_read_batcher.h"
 #include "store/client/store_transport.h"
 #include "store/client/take_state.h"
 
@@ -46,7 +47,8 @@ class TakeCatalog {
   explicit TakeCatalog(Environment environment)
       : transport_(environment),
         environment_(transport_.get_environment()),
-        placement_(environment_) {}
+        placement_(environment_),
+        state_reads_(environment.scheduler, transport_) {}
 
   Future<Result<QuorumState>> read_state(TakeId take_id);
   /// Calls read_state() and confirm_state().
@@ -90,6 +92,7 @@ class TakeCatalog {
   StoreTransport transport_;
   Environment environment_;
   PlacementCache placement_;
+  StateReadBatcher state_reads_;
   bool has_archive_ = false;
 };
 
