@@ -84,7 +84,8 @@ def read_role_cpu_seconds(processes: list[Path]) -> dict[str, float]:
     seconds: Counter[str] = Counter()
     for process in processes:
         program, argument, *_ = (process / "cmdline").read_text().split("\0")
-        role = argument if program.endswith("cuckoo") else Path(program.split(":")[0]).name
+        name = Path(program.split(":")[0]).name
+        role = argument if name.startswith("cuckoo") else name
         seconds[role] += read_cpu_seconds(process)  # type: ignore[assignment]
     return dict(seconds)
 

@@ -3,6 +3,7 @@
 #include "base/bytes.h"
 #include "base/check.h"
 #include "coordinator/http/byte_range.h"
+#include "coordinator/http/link_target.h"
 #include "coordinator/http/path_normalizer.h"
 #include "protocol/api/api.pb.h"
 #include "protocol/api/json.h"
@@ -22,6 +23,9 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
     const std::string& segment = target->segments.at(0);
     CUCKOO_CHECK(api::parse_target("/" + api::percent_encode(segment))->segments.at(0) == segment);
   }
+  const std::string link = coordinator::remove_tracking_parameters(text);
+  CUCKOO_CHECK(link.size() <= text.size());
+  CUCKOO_CHECK(coordinator::has_link_token(link) == coordinator::has_link_token(text));
   if (const auto range = coordinator::parse_byte_range(text, 1000)) {
     CUCKOO_CHECK(range->begin <= range->end && range->end <= 1000);
   }

@@ -24,6 +24,7 @@ Future<Result<TakeVersion>> merge_and_read(StoreClient& client, TakeId take_id,
 // This is Disk Paxos on one register that only grows. An attempt announces its ballot before it
 // reads the mix, and looks for a higher ballot after it has written its own. So of two attempts,
 // either the higher one sees the lower one's mix, or the lower one does not succeed.
+// models/mix_save.pml checks that.
 Future<Status> save_mix(StoreClient& client, TakeId take_id, std::string mix,
                         std::function<bool(const std::string&)> accepts_current) {
   if (mix.size() > kMaxMixBytes) {
