@@ -1,5 +1,6 @@
 #include "store/client/annotation_writes.h"
 #include "store/client/take_annotations.h"
+#include "store/client/take_state.h"
 #include "tests/store/annotation_history.h"
 
 namespace cuckoo::store {
@@ -44,6 +45,28 @@ TEST(Annotations, EachOfManyReadsGetsItsOwnTakesWhileGroupsMove) {
   cluster.run_for(10s);
   EXPECT_GT(cluster.get_map()->version(), initial_version);
   EXPECT_EQ(answer_count, read_count);
+}
+
+TEST(Annotations, ARevocationThatOneReplicaHasStaysOnceAReadHasShownIt) {
+  StoreCluster cluster;
+  StoreClient& client = cluster.get_client();
+  const TakeId take_id = cluster.record_takes(1)[0];
+  simulator::Network& network = cluster.simulation.network;
+  const auto is_revoked = [&] {
+    return is_link_revoked(cluster.wait_for(client.get_take_version(take_id))->annotations, 0, 7);
+  };
+  pb::MergeStateRequest request;
+  *request.mutable_state() = make_take_message<pb::TakeState>(take_id);
+  request.mutable_state()->mutable_annotations()->add_revoked_link_ids(7);
+  request.set_group_epoch(get_group(*cluster.get_map(), take_id.room_id).epoch());
+  cluster.run_for(5s);
+  ASSERT_TRUE(cluster.wait_for(cluster.call_store<pb::WriteResponse>(0, request, 1s)));
+  network.add_partition({"store-0"}, {"store-1", "store-2"});
+  const auto partition = network.add_partition({"client"}, {"store-2"});
+  ASSERT_TRUE(is_revoked());
+  cluster.kill_store(0);
+  network.heal_partition(partition);
+  EXPECT_TRUE(is_revoked());
 }
 
 TEST(Annotations, OutlastALossOfEtcdAWipedDiskAndANewRevision) {

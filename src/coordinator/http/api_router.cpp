@@ -259,7 +259,7 @@ Status ApiRouter::authenticate_request(Access access, ApiRequest& request) const
   if (access == Access::kAnyLink ||
       ((access == Access::kApiKeyOrLink || access == Access::kApiKeyOrAnyLink) &&
        request.query.contains("token"))) {
-    const Status status =
+    Status status =
         assign_result(authenticator_.verify_link(request.get_text("token"), request.take_id),
                       request.link.emplace());
     if (status && access == Access::kApiKeyOrLink && request.link->is_limited_to_mix())

@@ -30,7 +30,7 @@ Result<int64_t> choose_link_expiry(const api::NewLink& body, WallTime now) {
   const Result<int64_t> seconds = check_range(
       "expires_in_s", body.has_expires_in_s() ? body.expires_in_s() : kDefaultLinkSeconds, 1,
       kMaxLinkSeconds);
-  if (!seconds) return seconds;
+  if (!seconds) return seconds.error();
   return to_unix_ms(now + *seconds * 1s);
 }
 
