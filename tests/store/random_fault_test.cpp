@@ -33,6 +33,8 @@ class RandomFaultRun {
 
   /// Also saves mixes and revokes links of the finished takes.
   void enable_annotations() { annotates_takes_ = true; }
+  /// Of those that were acknowledged. They are written only during faults.
+  [[nodiscard]] size_t get_annotation_count() const { return annotation_count_; }
 
   void run_rounds() {
     for (int round = 0; round < kRoundCount && !testing::Test::HasFailure(); ++round) {
@@ -256,7 +258,6 @@ class RandomFaultRun {
     };
     while (std::ranges::any_of(takes_, has_pending_call)) cluster_.run_for(1s);
     for (Take& take : std::exchange(takes_, {})) verify_take(take);
-    EXPECT_EQ(annotation_count_ != 0, annotates_takes_);
     EXPECT_TRUE(cluster_.has_three_copies());
     EXPECT_EQ(cluster_.count_copies().size(), readable_frame_count_);
   }
@@ -312,11 +313,14 @@ TEST(SlowRandomFaults, LoseNoSavedFrame) {
 }
 
 TEST(SlowRandomFaults, LoseNoAnnotation) {
-  run_seeds("1-4", [](uint64_t seed) {
+  size_t annotation_count = 0;
+  run_seeds("1-4", [&](uint64_t seed) {
     RandomFaultRun run(seed, {.absent_timeout = get_absent_timeout(seed), .scrub_interval = 2s});
     run.enable_annotations();
     run.run_rounds();
+    annotation_count += run.get_annotation_count();
   });
+  EXPECT_GT(annotation_count, 0);
 }
 
 /// An hour of virtual time takes seconds, so most seeds shorten the outages and `lost_timeout`

@@ -119,7 +119,7 @@ std::string extract_link_token(std::string_view link) {
   return std::string(link.substr(0, link.find_first_of("?&#")));
 }
 
-void register_revoke_command(CLI::App& take, Context& context) {
+void register_link_revocation_command(CLI::App& take, Context& context) {
   const auto body = std::make_shared<api::Revocation>();
   const auto revoke_links = [body](const ApiConnection& connection, TakeId take_id) {
     return connection.print_reply(
@@ -192,7 +192,7 @@ void register_take_commands(CLI::App& app, Context& context) {
   register_take_export_command(take, context);
   register_take_render_command(take, context);
   register_link_command(take, context);
-  register_revoke_command(take, context);
+  register_link_revocation_command(take, context);
   add_take_id_command(take, context, "delete", "Delete a finished take permanently", delete_take);
   register_user_commands(app, context);
 }

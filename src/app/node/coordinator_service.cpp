@@ -56,9 +56,9 @@ class CoordinatorService final : public Service {
     if (!webhooks) return webhooks.error();
     options.webhooks = std::move(*webhooks);
     options.public_url = context.config.public_url;
-    if (!options.public_url.empty() && !options.public_url.starts_with("https://") &&
-        !options.public_url.starts_with("http://"))
-      return config::make_setting_error("public_url", "must start with https:// or http://");
+    if (const auto url = http::parse_base_url(options.public_url);
+        !url && !options.public_url.empty())
+      return config::make_setting_error("public_url", url.error().message);
     options.cdn_max_age = context.config.cdn_max_age_s * 1s;
     auto object_store = config::open_object_store(loop, context.config);
     if (!object_store) return object_store.error();
