@@ -20,6 +20,8 @@ struct RenderWorkers {
   /// block until the event loop runs its callback, or until the coordinator is destroyed: destroy
   /// the coordinator before joining the threads.
   std::function<void(std::function<void()>)> post_to_worker;
+  /// The same, on a worker that preempts those. Its tasks count toward `thread_count` too.
+  std::function<void(std::function<void()>)> post_to_urgent_worker;
   /// Runs a callback on the event loop. Called from the workers.
   std::function<void(std::function<void()>)> post_to_loop;
 };

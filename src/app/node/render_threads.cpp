@@ -2,6 +2,8 @@
 
 #include <malloc.h>
 #include <pthread.h>
+#include <sys/resource.h>
+#include <unistd.h>
 
 #include <boost/asio/post.hpp>
 #include <latch>
@@ -15,6 +17,15 @@ namespace {
 constexpr int kMmapThresholdBytes = 32 << 20;
 constexpr int kBusyTrimThresholdBytes = 128 << 20;
 constexpr int kIdleTrimThresholdBytes = 128 << 10;
+constexpr int kUrgentNiceValue = 10;
+
+/// Unlike a nice value, SCHED_IDLE lets any other thread preempt the worker at once. SCHED_BATCH
+/// preempts only such threads.
+void lower_own_priority(bool is_urgent) {
+  const sched_param parameters{};
+  pthread_setschedparam(pthread_self(), is_urgent ? SCHED_BATCH : SCHED_IDLE, &parameters);
+  if (is_urgent) setpriority(PRIO_PROCESS, gettid(), kUrgentNiceValue);
+}
 }  // namespace
 
 RenderThreads::RenderThreads(platform::EventLoop& loop, size_t worker_count, Duration idle_interval)
@@ -25,21 +36,21 @@ RenderThreads::RenderThreads(platform::EventLoop& loop, size_t worker_count, Dur
 }
 
 coordinator::RenderWorkers RenderThreads::get_workers() {
-  return {worker_count_, std::bind_front(&RenderThreads::post_to_worker, this),
+  return {worker_count_, std::bind_front(&RenderThreads::post_to_worker, this, false),
+          std::bind_front(&RenderThreads::post_to_worker, this, true),
           std::bind_front(&RenderThreads::post_to_loop, this)};
 }
 
-void RenderThreads::post_to_worker(std::function<void()> task) {
+void RenderThreads::post_to_worker(bool is_urgent, std::function<void()> task) {
   has_recent_task_ = true;
   ++pending_task_count_;
-  boost::asio::post(task_relay_, [this, task = std::move(task)]() mutable {
-    boost::asio::post(workers_, [this, task = std::move(task)] {
-      // Unlike a nice value, this policy lets any other thread preempt the worker at once.
-      const sched_param parameters{};
-      pthread_setschedparam(pthread_self(), SCHED_IDLE, &parameters);
-      task();
-      --pending_task_count_;
-    });
+  boost::asio::post(task_relay_, [this, is_urgent, task = std::move(task)]() mutable {
+    boost::asio::post(is_urgent ? urgent_workers_ : workers_,
+                      [this, is_urgent, task = std::move(task)] {
+                        lower_own_priority(is_urgent);
+                        task();
+                        --pending_task_count_;
+                      });
   });
 }
 
@@ -64,14 +75,14 @@ Detached RenderThreads::trim_heap_when_idle(Duration idle_interval) {
 void RenderThreads::trim_worker_arenas() {
   mallopt(M_TRIM_THRESHOLD, kIdleTrimThresholdBytes);
   // Threads that are alive together have different arenas.
-  const auto latch = std::make_shared<std::latch>(2 * worker_count_ + 1);
+  const auto latch = std::make_shared<std::latch>(4 * worker_count_ + 1);
   const auto trim_own_arena = [latch] {
     void* volatile block = operator new(kIdleTrimThresholdBytes);
     operator delete(block);
     latch->arrive_and_wait();
   };
-  for (size_t index = 0; index < worker_count_; ++index) {
-    boost::asio::post(workers_, [trim_own_arena, latch] {
+  for (size_t index = 0; index < 2 * worker_count_; ++index) {
+    boost::asio::post(index % 2 == 0 ? workers_ : urgent_workers_, [trim_own_arena, latch] {
       // Reuses the arena of a thread that a task started.
       const std::jthread thread = platform::try_start_thread(trim_own_arena);
       if (!thread.joinable()) latch->count_down();

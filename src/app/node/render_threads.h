@@ -8,7 +8,7 @@
 
 namespace cuckoo::node {
 
-/// A coordinator's lowest-priority threads, which render downloads without delaying `loop`
+/// A coordinator's low-priority threads, which render downloads without delaying `loop`
 /// (journal/downloads.md). Must live as long as `loop` runs.
 class RenderThreads {
  public:
@@ -18,7 +18,7 @@ class RenderThreads {
   coordinator::RenderWorkers get_workers();
 
  private:
-  void post_to_worker(std::function<void()> task);
+  void post_to_worker(bool is_urgent, std::function<void()> task);
   void post_to_loop(std::function<void()> callback);
   Detached trim_heap_when_idle(Duration idle_interval);
   void trim_worker_arenas();
@@ -31,6 +31,7 @@ class RenderThreads {
   // can stay preempted for tens of milliseconds.
   boost::asio::thread_pool callback_relay_{1};
   boost::asio::thread_pool workers_{worker_count_};
+  boost::asio::thread_pool urgent_workers_{worker_count_};
   boost::asio::thread_pool task_relay_{1};
 };
 

@@ -132,8 +132,8 @@ Detached CachedFile::produce_chunk(uint32_t chunk, std::shared_ptr<Demand> deman
   }
   ++rendering_count_;
   ++usage_->rendered_chunk_count;
-  auto pending_bytes = queue_.run_file_task<Result<std::string>>(
-      std::bind_front(&exporting::FileRenderer::render_chunk, source_.renderer, chunk));
+  auto pending_bytes = queue_.run_permitted_task<Result<std::string>>(
+      rank, std::bind_front(&exporting::FileRenderer::render_chunk, source_.renderer, chunk));
   Result<std::string> bytes = co_await pending_bytes;
   --rendering_count_;
   has_recent_rendering_ = true;

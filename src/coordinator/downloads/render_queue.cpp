@@ -94,15 +94,16 @@ void RenderQueue::release_render_permit(int rank) {
   if (rank != kUrgentRank) non_urgent_permits_.release_permit();
 }
 
-Future<> RenderQueue::submit_task(std::function<void()> task) {
+Future<> RenderQueue::submit_task(int rank, std::function<void()> task) {
   co_await free_workers_.acquire_permit();
   const uint64_t task_id = next_task_id_++;
   Future<> completion = running_tasks_[task_id].get_future();
-  workers_.post_to_worker(
-      [this, task_id, task = std::move(task), post_to_loop = workers_.post_to_loop] {
-        task();
-        post_to_loop([this, task_id] { running_tasks_.extract(task_id).mapped().resolve({}); });
-      });
+  const auto& post_task =
+      rank == kUrgentRank ? workers_.post_to_urgent_worker : workers_.post_to_worker;
+  post_task([this, task_id, task = std::move(task), post_to_loop = workers_.post_to_loop] {
+    task();
+    post_to_loop([this, task_id] { running_tasks_.extract(task_id).mapped().resolve({}); });
+  });
   co_await completion;
   free_workers_.release_permit();
   co_return Unit();

@@ -39,20 +39,25 @@ class RenderQueue {
   /// Runs a short task on a worker, without waiting for a rendering: those leave one worker free.
   template <typename T>
   Future<T> run_file_task(std::function<T()> task) {
+    return run_permitted_task(kUrgentRank, std::move(task));
+  }
+
+  template <typename T>
+  Future<T> run_permitted_task(int rank, std::function<T()> task) {
     const auto result = std::make_shared<std::optional<T>>();
-    Future<> completion = submit_task([result, task = std::move(task)] { *result = task(); });
+    Future<> completion = submit_task(rank, [result, task = std::move(task)] { *result = task(); });
     co_await completion;
     co_return std::move(**result);
   }
 
-  /// Its holder may render about one chunk through run_file_task().
+  /// Its holder may render about one chunk through run_permitted_task().
   Future<> acquire_render_permit(int rank);
   void release_render_permit(int rank);
 
   template <typename T>
   Future<T> run_render_task(int rank, std::function<T()> task) {
     co_await acquire_render_permit(rank);
-    Future<T> pending_result = run_file_task(std::move(task));
+    Future<T> pending_result = run_permitted_task(rank, std::move(task));
     T result = co_await pending_result;
     release_render_permit(rank);
     co_return std::move(result);
@@ -74,7 +79,7 @@ class RenderQueue {
 
  private:
   std::shared_ptr<Semaphore> get_take_permits(TakeId take_id);
-  Future<> submit_task(std::function<void()> task);
+  Future<> submit_task(int rank, std::function<void()> task);
 
   Scheduler& scheduler_;
   TakeReader& reader_;

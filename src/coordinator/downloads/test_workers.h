@@ -14,21 +14,21 @@ namespace cuckoo::coordinator {
 class TestWorkers {
  public:
   RenderWorkers make_workers(size_t thread_count) {
+    const auto start_thread = [this](std::function<void()> task) {
+      ++running_count_;
+      threads_.emplace_back([this, task = std::move(task)] {
+        while (is_paused) std::this_thread::sleep_for(1ms);
+        task();
+        --running_count_;
+      });
+    };
     return {.thread_count = thread_count,
-            .post_to_worker =
-                [this](std::function<void()> task) {
-                  ++running_count_;
-                  threads_.emplace_back([this, task = std::move(task)] {
-                    while (is_paused) std::this_thread::sleep_for(1ms);
-                    task();
-                    --running_count_;
-                  });
-                },
-            .post_to_loop =
-                [this](std::function<void()> callback) {
-                  const std::scoped_lock lock(mutex_);
-                  callbacks_.push_back(std::move(callback));
-                }};
+            .post_to_worker = start_thread,
+            .post_to_urgent_worker = start_thread,
+            .post_to_loop = [this](std::function<void()> callback) {
+              const std::scoped_lock lock(mutex_);
+              callbacks_.push_back(std::move(callback));
+            }};
   }
 
   /// Runs the workers' callbacks and 1 ms of the simulation. While a task runs, virtual time is no

@@ -1,14 +1,10 @@
 #include "coordinator/renditions/lossy_encoder.h"
 
-#include <dlfcn.h>
-#include <fmt/core.h>
-
-extern "C" {
-#include <libavcodec/avcodec.h>
-}
-
 #include "audio/opus_codec.h"
+#include "audio/signal.h"
 #include "base/check.h"
+#include "coordinator/export/true_peak.h"
+#include "coordinator/renditions/libavcodec.h"
 
 namespace cuckoo::renditions {
 namespace {
@@ -16,93 +12,12 @@ namespace {
 /// An encoder decides a frame's windows from its neighbours. With this many on each side, two
 /// encoders agree on them where their packets meet.
 constexpr int kContextFrames = 4;
-
-/// libavcodec is loaded only by a process that renders, because its 130 libraries cost 26 MB and
-/// 50 ms at each start (journal/audio-files.md). It gets only samples, and parses nothing.
-struct Libavcodec {
-  void* handle = dlopen("libavcodec.so." AV_STRINGIFY(LIBAVCODEC_VERSION_MAJOR), RTLD_LAZY);
-  std::string error = handle == nullptr ? dlerror() : "";  // NOLINT(concurrency-mt-unsafe)
-
-#define CUCKOO_LOAD_FUNCTION(name) \
-  decltype(&::name) name = reinterpret_cast<decltype(&::name)>(dlsym(handle, #name))
-  // NOLINTBEGIN(bugprone-macro-parentheses)
-  CUCKOO_LOAD_FUNCTION(av_version_info);
-  CUCKOO_LOAD_FUNCTION(av_log_set_level);
-  CUCKOO_LOAD_FUNCTION(av_dict_parse_string);
-  CUCKOO_LOAD_FUNCTION(av_dict_free);
-  CUCKOO_LOAD_FUNCTION(av_frame_alloc);
-  CUCKOO_LOAD_FUNCTION(av_frame_free);
-  CUCKOO_LOAD_FUNCTION(av_packet_alloc);
-  CUCKOO_LOAD_FUNCTION(av_packet_free);
-  CUCKOO_LOAD_FUNCTION(avcodec_find_encoder_by_name);
-  CUCKOO_LOAD_FUNCTION(avcodec_alloc_context3);
-  CUCKOO_LOAD_FUNCTION(avcodec_free_context);
-  CUCKOO_LOAD_FUNCTION(avcodec_open2);
-  CUCKOO_LOAD_FUNCTION(avcodec_send_frame);
-  CUCKOO_LOAD_FUNCTION(avcodec_receive_packet);
-  // NOLINTEND(bugprone-macro-parentheses)
-#undef CUCKOO_LOAD_FUNCTION
-};
-
-Result<const Libavcodec*> load_libavcodec() {
-  static const Libavcodec library = [] {
-    Libavcodec loaded;
-    if (loaded.handle != nullptr) loaded.av_log_set_level(AV_LOG_QUIET);
-    return loaded;
-  }();
-  if (library.handle != nullptr) return &library;
-  return Error{ErrorCode::kInternal, "cannot load libavcodec: " + library.error};
-}
-
-/// Owns an object that libavcodec frees through a pointer to its pointer.
-template <typename T>
-auto own_object(T* object, void (*free_object)(T**)) {
-  const auto deleter = [free_object](T* pointer) { free_object(&pointer); };
-  return std::unique_ptr<T, decltype(deleter)>(object, deleter);
-}
-
-Result<std::vector<std::string>> encode_with_libavcodec(const char* name, const char* options,
-                                                        const Stereo& samples, int bitrate) {
-  const Result<const Libavcodec*> loaded = load_libavcodec();
-  if (!loaded) return loaded.error();
-  const Libavcodec& library = **loaded;
-  const Error error{ErrorCode::kInternal, fmt::format("libavcodec's encoder {} failed", name)};
-  const AVCodec* codec = library.avcodec_find_encoder_by_name(name);
-  if (codec == nullptr) return error;
-  const auto context =
-      own_object(library.avcodec_alloc_context3(codec), library.avcodec_free_context);
-  const auto frame = own_object(library.av_frame_alloc(), library.av_frame_free);
-  const auto packet = own_object(library.av_packet_alloc(), library.av_packet_free);
-  CUCKOO_CHECK(context && frame && packet);
-  context->bit_rate = bitrate;
-  context->sample_rate = frame->sample_rate = kSampleRate;
-  context->sample_fmt = AV_SAMPLE_FMT_FLTP;
-  context->ch_layout = frame->ch_layout = {AV_CHANNEL_ORDER_NATIVE, 2, {AV_CH_LAYOUT_STEREO}};
-  context->flags |= AV_CODEC_FLAG_BITEXACT;
-  AVDictionary* dictionary = nullptr;
-  library.av_dict_parse_string(&dictionary, options, "=", ",", 0);
-  const int open_result = library.avcodec_open2(context.get(), codec, &dictionary);
-  library.av_dict_free(&dictionary);
-  if (open_result < 0) return error;
-
-  frame->format = AV_SAMPLE_FMT_FLTP;
-  frame->nb_samples = context->frame_size;
-  frame->linesize[0] = context->frame_size * static_cast<int>(sizeof(float));
-  std::vector<std::string> packets;
-  for (frame->pts = 0; frame->pts <= std::ssize(samples.left); frame->pts += context->frame_size) {
-    // libavcodec copies the samples of a frame that has no buffer. Null flushes the encoder.
-    frame->data[0] =
-        reinterpret_cast<uint8_t*>(const_cast<float*>(samples.left.data() + frame->pts));
-    frame->data[1] =
-        reinterpret_cast<uint8_t*>(const_cast<float*>(samples.right.data() + frame->pts));
-    const bool is_end = frame->pts == std::ssize(samples.left);
-    if (library.avcodec_send_frame(context.get(), is_end ? nullptr : frame.get()) < 0) return error;
-    while (library.avcodec_receive_packet(context.get(), packet.get()) == 0)
-      packets.emplace_back(packet->data, packet->data + packet->size);
-  }
-  if (packets.size() < samples.left.size() / context->frame_size) return error;
-  return packets;
-}
+/// -1.3 dBTP. The margin is for other decoders and meters.
+constexpr float kMaxDecodedPeak = 0.86F;
+constexpr float kMaxPeakRatio = 1.5F;
+/// -5 dBFS. The largest rise in journal/renditions.md is 2.4 dB.
+constexpr float kMaxUncheckedPeak = 0.56F;
+constexpr int kMaxEncodingCount = 16;
 
 Result<std::vector<std::string>> encode_aac(const Stereo& samples, int bitrate, int) {
   return encode_with_libavcodec("aac", "aac_coder=fast,aac_pns=0,aac_is=0,aac_tns=0,cutoff=18000",
@@ -138,35 +53,94 @@ Result<std::vector<std::string>> encode_opus(const Stereo& samples, int bitrate,
   return packets;
 }
 
+Result<Stereo> decode_aac(std::span<const std::string> packets) {
+  return decode_with_libavcodec("aac", kAacConfiguration, packets);
+}
+
+Result<Stereo> decode_mp3(std::span<const std::string> packets) {
+  return decode_with_libavcodec("mp3float", "", packets);
+}
+
+Result<Stereo> decode_opus(std::span<const std::string> packets) {
+  return decode_with_libavcodec("opus", "", packets);
+}
+
+float find_stereo_true_peak(const Stereo& samples, int64_t first, int64_t count, float minimum) {
+  for (const std::vector<float>* channel : {&samples.left, &samples.right})
+    minimum = exporting::find_true_peak(*channel, first, count, minimum, kMaxPeakRatio);
+  return minimum;
+}
+
+/// Scales [first, first + count) by `gain`, with a ramp of 20 ms on each side.
+void apply_dip(int64_t first, int64_t count, float gain, Stereo& samples) {
+  const int64_t start = first - kFrameSamples;
+  const int64_t end = first + count + kFrameSamples;
+  for (int64_t index = std::max<int64_t>(start, 0); index < std::min(end, std::ssize(samples.left));
+       ++index) {
+    const auto distance = static_cast<double>(std::min(index - start, end - index));
+    const float factor = 1 - audio::get_fade_gain(distance / kFrameSamples) * (1 - gain);
+    samples.left[index] *= factor;
+    samples.right[index] *= factor;
+  }
+}
+
+/// Lowers `samples` wherever `decoded` is too high, and returns whether it is anywhere.
+bool lower_overshoots(const Stereo& decoded, int delay_samples, Stereo& samples) {
+  constexpr float kMargin = 0.9F;
+  bool has_overshoot = false;
+  for (int64_t first = 0; first + delay_samples + kFrameSamples <= std::ssize(decoded.left);
+       first += kFrameSamples) {
+    const float peak =
+        find_stereo_true_peak(decoded, first + delay_samples, kFrameSamples, kMaxDecodedPeak);
+    if (peak <= kMaxDecodedPeak) continue;
+    apply_dip(first, kFrameSamples, kMargin * kMaxDecodedPeak / peak, samples);
+    has_overshoot = true;
+  }
+  return has_overshoot;
+}
+
+/// No encoder can decode the frame in which two chunks overlap. Both lower it alike instead.
+void lower_joint(const LossyCodec& codec, int64_t packet_index, Stereo& samples) {
+  const int64_t first = packet_index * codec.frame_samples - codec.delay_samples;
+  const float peak = find_stereo_true_peak(samples, first, codec.frame_samples, kMaxUncheckedPeak);
+  apply_dip(first, codec.frame_samples, kMaxUncheckedPeak / peak, samples);
+}
+
+/// Coding noise raises peaks by an amount that only decoding shows.
+Result<std::vector<std::string>> encode_under_limit(const LossyCodec& codec, Stereo samples) {
+  for (int attempt = 0; attempt < kMaxEncodingCount; ++attempt) {
+    auto packets = codec.encode_frames(samples, codec.bitrate, kContextFrames);
+    if (!packets || std::max(exporting::find_peak(samples.left),
+                             exporting::find_peak(samples.right)) < kMaxUncheckedPeak)
+      return packets;
+    const Result<Stereo> decoded = codec.decode_packets(*packets);
+    if (!decoded) return decoded.error();
+    if (!lower_overshoots(*decoded, codec.delay_samples, samples)) return packets;
+  }
+  return Error{ErrorCode::kInternal, "the encoder's output stays above the true peak limit"};
+}
+
 }  // namespace
 
-const LossyCodec kAacCodec{1024, 1024, 192'000, encode_aac};
+const LossyCodec kAacCodec{1024, 1024, 192'000, encode_aac, decode_aac};
 // LAME's delay, and a decoder's.
-const LossyCodec kMp3Codec{1152, 576 + 529, 192'000, encode_mp3};
-const LossyCodec kOpusCodec{kFrameSamples, audio::kCodecDelaySamples, 160'000, encode_opus};
+const LossyCodec kMp3Codec{1152, 576 + 529, 192'000, encode_mp3, decode_mp3};
+const LossyCodec kOpusCodec{kFrameSamples, audio::kCodecDelaySamples, 160'000, encode_opus,
+                            decode_opus};
 
 Result<std::vector<std::string>> encode_packets(const LossyCodec& codec,
                                                 const StereoReader& read_samples, int64_t first,
                                                 int64_t count) {
-  const Result<Stereo> samples = read_samples((first - kContextFrames) * codec.frame_samples,
-                                              (count + 2 * kContextFrames) * codec.frame_samples);
+  Result<Stereo> samples = read_samples((first - kContextFrames) * codec.frame_samples,
+                                        (count + 2 * kContextFrames) * codec.frame_samples);
   if (!samples) return samples.error();
-  auto packets = codec.encode_frames(*samples, codec.bitrate, kContextFrames);
+  for (const int64_t offset : {int64_t{0}, count})
+    lower_joint(codec, kContextFrames + offset, *samples);
+  auto packets = encode_under_limit(codec, std::move(*samples));
   if (!packets) return packets;
   packets->erase(packets->begin(), packets->begin() + kContextFrames);
   packets->resize(count);
   return packets;
-}
-
-Result<std::string> describe_lossy_libraries() {
-  const Result<const Libavcodec*> library = load_libavcodec();
-  if (!library) return library.error();
-  using VersionFunction = const char* (*)();
-  const auto get_lame_version =
-      reinterpret_cast<VersionFunction>(dlsym((*library)->handle, "get_lame_version"));
-  return fmt::format("{} {} {}", (*library)->av_version_info(),
-                     get_lame_version != nullptr ? get_lame_version() : "",
-                     opus_get_version_string());
 }
 
 }  // namespace cuckoo::renditions

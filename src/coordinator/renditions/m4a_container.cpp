@@ -34,13 +34,12 @@ std::string make_descriptor(int tag, const std::string& content) {
 std::string make_sample_table() {
   constexpr int kMpeg4Audio = 0x40;
   constexpr int kAudioStream = 0x15;
-  constexpr int kLowComplexity48KhzStereo = 0x1190;
   constexpr int kDecoderBufferBytes = 1536;
   const std::string decoder_config =
       encode_big_endian(1, {kMpeg4Audio, kAudioStream}) +
       encode_big_endian(3, {kDecoderBufferBytes}) +
       encode_u32({2 * int64_t{kAacCodec.bitrate}, kAacCodec.bitrate}) +
-      make_descriptor(5, encode_u16({kLowComplexity48KhzStereo}));
+      make_descriptor(5, std::string(kAacConfiguration));
   const std::string stream =
       make_descriptor(3, encode_big_endian(3, {0}) + make_descriptor(4, decoder_config) +
                              make_descriptor(6, "\x02"));

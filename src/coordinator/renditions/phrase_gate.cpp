@@ -1,10 +1,10 @@
 #include "coordinator/renditions/phrase_gate.h"
 
-#include "audio/celt/pitch_search.h"
 #include "audio/celt/vector_math.h"
 
 #include <algorithm>
 #include <cmath>
+#include <numeric>
 
 namespace cuckoo::renditions {
 namespace {
@@ -15,20 +15,33 @@ constexpr int kAttackFrames = 4;
 constexpr int kHoldFrames = 7;
 constexpr int kReleaseFrames = 8;
 static_assert(kLeadFrames + kAttackFrames < kGateLookaheadFrames &&
-              kHoldFrames + kReleaseFrames + 1 < kGateHistoryFrames);
+              kHoldFrames + kReleaseFrames + 2 < kGateHistoryFrames);
 
-constexpr float kMinPeriodicity = 0.6F;
-
-bool has_pitch(std::span<const float> frame) {
-  // A short window of rumble looks periodic. The second filter is the one that find_pitch() undoes.
-  constexpr float kRumbleZero = 0.98F;
-  std::array<float, celt::kPitchSearchSamples> filtered;
-  const float* samples = &frame[kFrameSamples - filtered.size() - 2];
-  for (size_t index = 0; index < filtered.size(); ++index) {
-    filtered[index] = samples[index + 2] - (kRumbleZero + celt::kPreemphasis) * samples[index + 1] +
-                      kRumbleZero * celt::kPreemphasis * samples[index];
+/// Looks for a period of 2.7 to 16 ms, which can be a multiple of a high note's, in two frames.
+bool has_pitch(std::span<const float, 2 * kFrameSamples> samples) {
+  constexpr int kDecimation = 8;
+  constexpr int kPatternSize = 144;
+  constexpr int kPeriodCount = 80;
+  constexpr float kMinCorrelation = 0.55F;
+  // Leaves about 100 Hz to 2 kHz. Hiss would hide a voice, and rumble looks periodic.
+  constexpr float kHighPassPole = 0.7F;
+  std::array<float, samples.size() / kDecimation> band;
+  float mean = 0;
+  for (size_t index = 0; index < band.size(); ++index) {
+    const auto group = samples.subspan(index * kDecimation, kDecimation);
+    const float sum = std::accumulate(group.begin(), group.end(), 0.0F);
+    mean = sum + (index == 0 ? 0 : kHighPassPole * (mean - sum));
+    band[index] = sum - mean;
   }
-  return celt::find_pitch(filtered).periodicity > kMinPeriodicity;
+  const auto pattern = std::span(band).last(kPatternSize);
+  std::array<float, kPeriodCount> correlations;
+  celt::cross_correlate(pattern, band.data(), correlations);
+  const float pattern_energy = celt::sum_squares(pattern);
+  for (int start = 0; start < kPeriodCount; ++start) {
+    const float energy = celt::sum_squares(std::span(band).subspan(start, kPatternSize));
+    if (correlations[start] > kMinCorrelation * std::sqrt(energy * pattern_energy)) return true;
+  }
+  return false;
 }
 
 }  // namespace
@@ -36,11 +49,11 @@ bool has_pitch(std::span<const float> frame) {
 std::vector<bool> find_phrase_frames(std::span<const float> samples, PhraseThresholds thresholds) {
   std::vector<bool> are_in_phrase(samples.size() / kFrameSamples);
   bool was_sung = false;
-  for (size_t index = 0; index < are_in_phrase.size(); ++index) {
-    const std::span<const float> frame = samples.subspan(index * kFrameSamples, kFrameSamples);
-    const float power = celt::sum_squares(frame) / kFrameSamples;
+  for (size_t index = 1; index < are_in_phrase.size(); ++index) {
+    const auto frames = samples.subspan((index - 1) * kFrameSamples).first<2 * kFrameSamples>();
+    const float power = celt::sum_squares(frames.last<kFrameSamples>()) / kFrameSamples;
     const bool is_sung =
-        power > thresholds.loud_power || (power > thresholds.pitched_power && has_pitch(frame));
+        power > thresholds.loud_power || (power > thresholds.pitched_power && has_pitch(frames));
     are_in_phrase[index] = is_sung && was_sung;
     was_sung = is_sung;
   }

@@ -9,7 +9,7 @@
 namespace cuckoo::renditions {
 
 /// The gain at a frame depends on this many frames before it and after it.
-inline constexpr int kGateHistoryFrames = 17;
+inline constexpr int kGateHistoryFrames = 18;
 inline constexpr int kGateLookaheadFrames = 9;
 
 /// Mean squares of a frame. With the defaults, nothing is sung.

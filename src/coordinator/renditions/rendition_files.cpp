@@ -7,7 +7,7 @@
 #include "audio/opus_codec.h"
 #include "audio/synthetic_voice.h"
 #include "coordinator/export/renderer_identity.h"
-#include "coordinator/renditions/lossy_encoder.h"
+#include "coordinator/renditions/libavcodec.h"
 #include "protocol/crypto.h"
 
 namespace cuckoo::renditions {
@@ -79,8 +79,8 @@ api::RenditionPeaks reduce_peaks(std::string_view file_bytes, size_t bucket_coun
 
 Result<std::string> compute_rendition_identity() {
   // Raise it with any change to the rendered bytes.
-  constexpr int kRenditionVersion = 1;
-  const Result<std::string> libraries = describe_lossy_libraries();
+  constexpr int kRenditionVersion = 2;
+  const Result<std::string> libraries = get_libavcodec_versions();
   if (!libraries) return libraries;
   Result<Rendition> probe = plan_rendition(make_probe_take(), {}, std::nullopt);
   if (!probe) return probe.error();

@@ -226,7 +226,7 @@ TEST_F(RenditionTest, VoicesInUnisonReachTheTargetLoudness) {
 }
 
 TEST_F(RenditionTest, BreathRoomNoiseAndAStemOfNoiseAreNotRaised) {
-  Samples stem = add_sound(make_noise(12, -56, 100), 0, make_voice(3, -38));
+  Samples stem = add_sound(make_noise(12, -54, 5000), 0, make_voice(3, -38));
   stem = add_sound(add_sound(stem, 5, make_noise(0.5, -50, 3000)), 8, make_voice(3, -38));
   add_singer(stem);
   const Stereo alone = mix_all();
@@ -271,6 +271,17 @@ TEST_F(RenditionTest, EveryFormatIsAlignedSeamlessAndUnderTheTruePeakLimit) {
           << "at " << start_s;
     }
   }
+}
+
+TEST_F(RenditionTest, CodingNoiseDoesNotRaiseLimitedDrumsAboveTheTruePeakLimit) {
+  Samples drums;
+  for (int beat = 0; beat < 40; ++beat)
+    drums = add_sound(drums, 0.25 * beat, make_noise(0.01, -15, 20'000, beat));
+  add_singer(Samples(drums.size()));
+  set_backing(drums, Samples(drums.rbegin(), drums.rend()));
+  const auto rendition = plan();
+  for (const char* extension : {"m4a", "mp3", "opus"})
+    EXPECT_LT(measure_file(write_file(rendition, extension)).second, -1.1) << extension;
 }
 
 TEST_F(RenditionTest, ATakeWithoutSingersOrWithOneFrameIsAValidSilentFile) {

@@ -15,6 +15,22 @@ TEST_F(InstanceTest, ReplacedInstanceSendsNoCommand) {
   EXPECT_TRUE(send_command(pb::COMMAND_LEAVE, "ana", true, 2));
 }
 
+TEST_F(InstanceTest, ATakeHasEachSingersLastGainBeforeItsStop) {
+  const auto set_gain = [&](const std::string& user_id, float gain_db) {
+    pb::RoomCommandRequest request = make_request(pb::COMMAND_SET_GAIN, user_id);
+    request.mutable_command()->set_gain_db(gain_db);
+    return apply_decision(decide_command(record, request));
+  };
+  ASSERT_TRUE(join_room("ana", 1) && join_room("ben", 1) && join_room("cy", 1));
+  ASSERT_TRUE(set_gain("ana", -6) && set_gain("cy", 3) && send_command(pb::COMMAND_PLAY));
+  ASSERT_TRUE(set_gain("ben", 9) && set_gain("cy", 0) && send_command(pb::COMMAND_STOP));
+  ASSERT_TRUE(set_gain("ana", 12));
+  const auto& participants = record.open_takes(0).participants();
+  EXPECT_EQ(participants[0].gain_db(), -6);
+  EXPECT_EQ(participants[1].gain_db(), 9);
+  EXPECT_FALSE(participants[2].has_gain_db());
+}
+
 TEST_F(InstanceTest, OnlyTheNewestInstanceResumes) {
   ASSERT_TRUE(join_room("ana", 1) && join_room("ana", 2));
   time_out_seat("ana");
