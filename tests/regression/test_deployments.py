@@ -11,7 +11,7 @@ import requests
 
 from support.api import FRAME_RATE, UPLOAD_HEADERS, UploadingSinger, count_frames, send_request
 from support.cluster import CLIENT_PORT, METRICS_PORT, format_toml, get_address, get_port, get_url
-from support.nginx import BASE_URL, start_nginx
+from support.nginx import BASE_URL, EXAMPLE_PATH, start_nginx
 from support.polling import wait_until
 
 
@@ -34,6 +34,11 @@ def list_page_files(session, url):
     paths = re.findall(r'(?:href|src)="([^"]+\.(?:js|css|svg))"', page.text)
     urls = [urllib.parse.urljoin(page.url, path) for path in paths]
     return {file_url: session.get(file_url).status_code for file_url in urls}
+
+
+def test_manual_shows_the_tested_configuration():
+    _, example = EXAMPLE_PATH.read_text().split("\n", 1)
+    assert example in (EXAMPLE_PATH.parents[2] / "docs/deployment.md").read_text()
 
 
 def test_commands_and_links_work_behind_a_path_prefix(sandbox, cluster, session):

@@ -8,6 +8,7 @@ import shutil
 import pytest
 
 from support.cluster import UNUSED_PORT, format_toml
+from support.nginx import BASE_URL, start_nginx
 from support.polling import wait_until
 from support.sandbox import PROGRAM_DIRECTORY, kill_process_group
 
@@ -55,7 +56,10 @@ def read_feed(cluster, cursor):
 def test_events_outlast_the_receiver_and_the_sender(sandbox, new_cluster):
     secret, target = make_secret(), "/events/?key=a%20b"
     add_endpoint(new_cluster, "app", [make_secret(), secret], url=RECEIVER_URL + target)
-    add_endpoint(new_cluster, "takes", [secret], url=RECEIVER_URL, types=["take_finished"])
+    certificate_path = start_nginx(sandbox, f"127.0.0.1:{UNUSED_PORT}")
+    add_endpoint(new_cluster, "takes", [secret], url=f"{BASE_URL}/", types=["take_finished"],
+                 ca_file=str(certificate_path))
+    add_endpoint(new_cluster, "untrusted", [secret], url=f"{BASE_URL}/untrusted")
     for name in ("redirect", "silent"):
         add_endpoint(new_cluster, name, [secret], url=f"{RECEIVER_URL}/{name}")
     receiver = start_receiver(sandbox, secret)
@@ -92,6 +96,7 @@ def test_events_outlast_the_receiver_and_the_sender(sandbox, new_cluster):
         first_take["take_id"], second_take["take_id"]]
     assert "erased-user" not in receiver.log_path.read_text()
     assert list_requests(receiver, "/redirect") and not list_requests(receiver, "/followed")
+    assert not list_requests(receiver, "/untrusted")
 
 
 def test_recovery_of_the_cluster_is_reported_as_a_gap(sandbox, new_cluster):

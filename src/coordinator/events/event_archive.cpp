@@ -24,6 +24,14 @@ std::string format_event_object_prefix(WallTime time) {
   return fmt::format("{}{:015}", kEventObjectPrefix, std::max<int64_t>(to_unix_ms(time), 0));
 }
 
+WallTime find_median_batch_time(const pb::EventSegment& content) {
+  std::vector<int64_t> times_ms(content.batches_size());
+  std::ranges::transform(content.batches(), times_ms.begin(), &pb::EventBatch::unix_ms);
+  const auto median = times_ms.begin() + content.batches_size() / 2;
+  std::ranges::nth_element(times_ms, median);
+  return WallTime(*median * 1ms);
+}
+
 protocol::PacketCipher create_event_object_cipher(const pb::EventObject& object) {
   return protocol::PacketCipher(protocol::compute_sha256(as_byte_span(object.secret())));
 }
@@ -42,7 +50,8 @@ EventArchive::Content decode_event_object(const pb::EventObject& object, const s
 
 Future<Result<pb::EventObject>> EventArchive::write_object(pb::EventSegment content) {
   pb::EventObject object;
-  const WallTime time = scheduler_.get_wall_time();
+  // The median keeps a clock that is behind from shortening the retention.
+  const WallTime time = std::max(scheduler_.get_wall_time(), find_median_batch_time(content));
   object.set_unix_ms(to_unix_ms(time));
   object.set_name(fmt::format("{}-{:016x}", format_event_object_prefix(time), random_()));
   const std::array<uint64_t, 2> secret{random_(), random_()};
@@ -97,9 +106,9 @@ Future<Result<EventArchive::Content>> EventArchive::fetch_object(pb::EventObject
   co_return Error{ErrorCode::kDataLoss, "the archived events are missing or corrupt"};
 }
 
-Future<> EventArchive::delete_expired_objects() {
-  const std::string first_retained_name = format_event_object_prefix(
-      scheduler_.get_wall_time() - kRetention - kEventObjectDeletionDelay);
+Future<> EventArchive::delete_objects_before(WallTime expiry_time) {
+  const std::string first_retained_name =
+      format_event_object_prefix(expiry_time - kEventObjectDeletionDelay);
   const Result<objects::ObjectPage> page = co_await object_store_.list_objects(kEventObjectPrefix);
   if (!page) co_return Unit();
   std::deque<Future<Status>> deletions;

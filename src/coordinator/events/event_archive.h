@@ -22,12 +22,12 @@ class EventArchive {
   EventArchive(Scheduler& scheduler, Random& random, objects::ObjectStore& object_store)
       : scheduler_(scheduler), random_(random), object_store_(object_store) {}
 
-  /// Returns the object's name, secret, time and history batches.
+  /// `content` is not empty. Returns the object's name, secret, time and history batches.
   Future<Result<pb::EventObject>> write_object(pb::EventSegment content);
   /// Fails with kDataLoss if the object is missing or corrupt, and otherwise with kUnavailable.
   Future<Result<Content>> read_object(const pb::EventObject& object);
-  /// Deletes some of the objects past kRetention, also those that no entry in etcd ever named.
-  Future<> delete_expired_objects();
+  /// Deletes some of the objects from well before `expiry_time`, also those that etcd never named.
+  Future<> delete_objects_before(WallTime expiry_time);
   void clear_cache();
 
  private:

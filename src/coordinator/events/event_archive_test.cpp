@@ -48,11 +48,20 @@ TEST_F(EventArchiveTest, EventsLeaveEtcdAndStayReadableForTheRetention) {
   advance_wall_clocks(EventArchive::kRetention - 5min);
   restart_nodes();
   world_.run_for(120s);
-  EXPECT_EQ(*count_events(first_cursor_), (UserCounts{{"ana", 10'000}}));
+  EXPECT_EQ(*count_events(first_cursor_), (UserCounts{{"ana", 10'001}}));
   advance_wall_clocks(2h);
   world_.run_for(120s);
   EXPECT_TRUE(count_events(first_cursor_).has_error(ErrorCode::kConflict));
   EXPECT_EQ(count_keys(cluster::kEventArchivePrefix) + bucket_.objects.size(), 0);
+}
+
+TEST_F(EventArchiveTest, WrongClocksOfTheIndexersExpireNothing) {
+  for (const Duration step : {-100h, 100h, 100h}) {
+    for (const auto& node : nodes_) node->node.process.jump_wall_clock(step);
+    add_archived_load(3000, "ana");
+    world_.run_for(61s);
+  }
+  EXPECT_EQ(*count_events(first_cursor_), (UserCounts{{"ana", 9000}}));
 }
 
 TEST_F(EventArchiveTest, ErasureOutlastsARotationAndEndsWithItsObjects) {

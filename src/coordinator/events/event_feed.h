@@ -99,6 +99,8 @@ class EventFeed {
                            Duration busy_interval);
   Future<std::vector<cluster::Transaction>> plan_log_maintenance();
   Future<std::vector<cluster::Transaction>> plan_archive_maintenance();
+  /// The objects from before the result have expired.
+  [[nodiscard]] WallTime get_expiry_time() const;
   Detached sweep_archive();
   Detached compact_history();
 

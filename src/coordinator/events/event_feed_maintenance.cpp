@@ -70,8 +70,7 @@ Future<std::vector<cluster::Transaction>> EventFeed::plan_log_maintenance() {
       (is_archive_failing_ && log_.get_event_count() > kMaxCapacityFactor * capacity_)) {
     if (auto trim = log_.plan_trim()) transactions.push_back(std::move(*trim));
   }
-  const WallTime min_time = environment_.scheduler.get_wall_time() - EventArchive::kRetention;
-  if (auto update = archive_index_.plan_maintenance(min_time))
+  if (auto update = archive_index_.plan_maintenance(get_expiry_time()))
     transactions.push_back(std::move(*update));
   co_return transactions;
 }
@@ -100,6 +99,13 @@ Future<std::vector<cluster::Transaction>> EventFeed::plan_archive_maintenance() 
   co_return transactions;
 }
 
+// Two machines' clocks must agree, so that one which is ahead deletes nothing.
+WallTime EventFeed::get_expiry_time() const {
+  const int64_t unix_ms =
+      std::min(to_unix_ms(environment_.scheduler.get_wall_time()), log_.get_last_unix_ms());
+  return WallTime(unix_ms * 1ms) - EventArchive::kRetention;
+}
+
 Detached EventFeed::sweep_archive() {
   for (uint64_t round = 1;; ++round) {
     co_await environment_.scheduler.sleep_for(kArchiveSweepInterval);
@@ -107,7 +113,7 @@ Detached EventFeed::sweep_archive() {
     archive_->clear_cache();
     // A log below its capacity has objects only from before a recovery. Requests are billed.
     if (is_first_indexer() && (log_.get_event_count() >= capacity_ || round % 60 == 0))
-      co_await archive_->delete_expired_objects();
+      co_await archive_->delete_objects_before(get_expiry_time());
   }
 }
 

@@ -92,6 +92,12 @@ Revision EventLog::get_start_revision() const {
   return start_revision;
 }
 
+int64_t EventLog::get_last_unix_ms() const {
+  pb::EventBatch batch;
+  if (!batches_.empty()) batch.ParseFromString(batches_.rbegin()->second.bytes);
+  return batch.unix_ms();
+}
+
 std::optional<uint64_t> EventLog::find_history_id(Revision revision) const {
   const auto next = history_positions_.upper_bound({revision, UINT64_MAX});
   // Before the start, a later one may have been deleted.

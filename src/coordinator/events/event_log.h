@@ -46,6 +46,8 @@ class EventLog {
   [[nodiscard]] bool has_events_after(cluster::Revision revision) const {
     return !batches_.empty() && batches_.rbegin()->first.first > revision;
   }
+  /// The time of the newest batch by its writer's clock, or 0.
+  [[nodiscard]] int64_t get_last_unix_ms() const;
   /// Identifies the history that leads to `revision`: the id of the last event `history_unverified`
   /// up to it. Empty if the log has none.
   [[nodiscard]] std::optional<uint64_t> find_history_id(cluster::Revision revision) const;

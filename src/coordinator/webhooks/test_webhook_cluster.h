@@ -146,9 +146,11 @@ class WebhookClusterTest : public testing::Test {
     world_.run_for(2s);
   }
 
+  /// Also writes an event of room 1, which shows the new time.
   void advance_wall_clocks(Duration step) {
     wall_clock_offset_ += step;
     for (const auto& node : nodes_) node->node.process.jump_wall_clock(step);
+    add_events({1});
   }
 
   /// Commits one event for each of `room_ids`, in one revision.

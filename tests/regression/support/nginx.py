@@ -8,7 +8,7 @@ EXAMPLE_PATH = Path(__file__).parents[3] / "deploy/nginx/cuckoo.conf"
 BASE_URL = "https://localhost/karaoke"
 
 
-def start_nginx(sandbox, coordinator_address):
+def start_nginx(sandbox, upstream_address):
     """Returns the path of its certificate."""
     directory = sandbox.directory
     sandbox.check_command(
@@ -17,7 +17,7 @@ def start_nginx(sandbox, coordinator_address):
         "-out", "app.pem")
     example = EXAMPLE_PATH.read_text()
     for index in (1, 2, 3):
-        example = example.replace(f"10.0.0.{index}:7400", coordinator_address)
+        example = example.replace(f"10.0.0.{index}:7400", upstream_address)
     for path in ("/etc/ssl", "/var/log/nginx"):
         example = example.replace(path, str(directory))
     sandbox.mount_tmpfs(Path("/var/lib/nginx"))
