@@ -179,7 +179,7 @@ async function checkEditing({ openLink, createLink, cluster, takePath }) {
   assert.notEqual(await getPlayerProperty(listener, "src"), earlierUrl);
   assert.ok((await measureBacking(listener)) < 0.001, "the backing is still there");
 
-  await findButton(cy, "Reset to automatic").tap();
+  await findButton(cy, "Reset all").tap();
   await findButton(cy, "Save mix").tap();
   await waitUntil(async () => (await getPlayerProperty(listener, "src")) === earlierUrl);
 }
