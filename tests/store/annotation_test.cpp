@@ -21,32 +21,6 @@ TEST(Annotations, OverlappingSavesLoseNoUpdate) {
   EXPECT_TRUE(cluster.wait_for(history.check_read(cluster.get_client())));
 }
 
-TEST(Annotations, EachOfManyReadsGetsItsOwnTakesWhileGroupsMove) {
-  StoreCluster cluster;
-  StoreClient& client = cluster.get_client();
-  const std::vector<TakeId> take_ids = cluster.record_takes(30);
-  for (const TakeId take_id : take_ids)
-    ASSERT_TRUE(
-        cluster.wait_for(save_mix(client, take_id, format_take_id(take_id), accept_any_mix)));
-  const uint64_t initial_version = cluster.get_map()->version();
-  cluster.add_store("");
-  size_t answer_count = 0;
-  size_t read_count = 0;
-  // Each round exceeds the calls that StateReadBatcher sends one by one.
-  for (int round = 0; round < 100; ++round) {
-    for (int index = 0; index < 200; ++index) {
-      const TakeId take_id = take_ids[read_count++ % take_ids.size()];
-      client.get_take_version(take_id).then([&, take_id](const Result<TakeVersion>& version) {
-        if (version && version->annotations.mix() == format_take_id(take_id)) ++answer_count;
-      });
-    }
-    cluster.run_for(100ms);
-  }
-  cluster.run_for(10s);
-  EXPECT_GT(cluster.get_map()->version(), initial_version);
-  EXPECT_EQ(answer_count, read_count);
-}
-
 TEST(Annotations, ARevocationThatOneReplicaHasStaysOnceAReadHasShownIt) {
   StoreCluster cluster;
   StoreClient& client = cluster.get_client();

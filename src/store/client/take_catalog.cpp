@@ -176,9 +176,8 @@ Future<Status> TakeCatalog::append_chunks(pb::AppendRequest request) {
 }
 
 Future<Result<QuorumState>> TakeCatalog::read_state(TakeId take_id) {
-  return retry_quorum_call<QuorumState>([=, this](const QuorumCaller&) {
-    return query_state({state_reads_, placement_}, take_id, has_archive_);
-  });
+  return retry_quorum_call<QuorumState>(
+      [=, this](const QuorumCaller& caller) { return query_state(caller, take_id, has_archive_); });
 }
 
 Future<Result<QuorumState>> TakeCatalog::read_confirmed_state(TakeId take_id) {

@@ -1,7 +1,6 @@
 #pragma once
 
 #include "store/client/quorum.h"
-#include "store/client/state_read_batcher.h"
 #include "store/client/store_transport.h"
 #include "store/client/take_state.h"
 
@@ -47,8 +46,7 @@ class TakeCatalog {
   explicit TakeCatalog(Environment environment)
       : transport_(environment),
         environment_(transport_.get_environment()),
-        placement_(environment_),
-        state_reads_(environment.scheduler, transport_) {}
+        placement_(environment_) {}
 
   Future<Result<QuorumState>> read_state(TakeId take_id);
   /// Calls read_state() and confirm_state().
@@ -92,7 +90,6 @@ class TakeCatalog {
   StoreTransport transport_;
   Environment environment_;
   PlacementCache placement_;
-  StateReadBatcher state_reads_;
   bool has_archive_ = false;
 };
 

@@ -55,7 +55,7 @@ BlobKeys fill_stem_page(DiskReader& reader, const pb::ReadStemRequest& request,
 ReadService::ReadService(Replica& replica, BlobCopier& copier, ChangeFeed& change_feed)
     : replica_(replica), copier_(copier), change_feed_(change_feed) {
   replica.add_handler(*this, &ReadService::get_placement_map);
-  replica.add_handler(*this, &ReadService::get_take_states);
+  replica.add_handler(*this, &ReadService::get_take_state);
   replica.add_handler(*this, &ReadService::list_finished_takes);
   replica.add_handler(*this, &ReadService::read_manifest);
   replica.add_handler(*this, &ReadService::read_stem);
@@ -66,45 +66,26 @@ Future<Result<pb::PlacementMap>> ReadService::get_placement_map(pb::PlacementMap
   co_return *replica_.placement.get_map();
 }
 
-Future<Result<pb::TakeStateBatchResponse>> ReadService::get_take_states(
-    pb::TakeStateBatchRequest batch) {
+Future<Result<pb::TakeStateResponse>> ReadService::get_take_state(pb::TakeStateRequest request) {
+  pb::TakeStateResponse response;
+  response.set_trust(replica_.trust.get_group_trust(get_group_index(request.take().room_id()),
+                                                    Comparison::kStates));
   const Scheduler& scheduler = replica_.environment.scheduler;
-  const int64_t disk_open_unix_ms =
-      to_unix_ms(scheduler.get_wall_time() - (scheduler.now() - replica_.disk.get_open_time()));
-  std::vector<pb::TakeStateResponse> responses;
-  responses.reserve(batch.requests_size());
-  for (const pb::TakeStateRequest& request : batch.requests()) {
-    pb::TakeStateResponse& response = responses.emplace_back();
-    response.set_trust(replica_.trust.get_group_trust(get_group_index(request.take().room_id()),
-                                                      Comparison::kStates));
-    response.set_disk_open_unix_ms(disk_open_unix_ms);
-  }
-  const auto read_records = [&](DiskReader& reader) {
-    for (int index = 0; pb::TakeStateResponse & response : responses) {
-      const TakeId take_id = to_take_id(batch.requests(index++).take());
-      // Read first, so that a take which is sealed meanwhile is not missed by both reads.
-      response.set_has_open_take(
-          reader.read_record(make_take_key(TakeIndex::kOpen, take_id)).has_value());
-      *response.mutable_state() = read_state(reader, take_id);
-      // Read last, so that it covers a state that has expired meanwhile.
-      response.set_expired_unix_ms(read_expired_unix_ms(reader, take_id.room_id));
-    }
+  response.set_disk_open_unix_ms(
+      to_unix_ms(scheduler.get_wall_time() - (scheduler.now() - replica_.disk.get_open_time())));
+  const auto read_record = [&](DiskReader& reader) {
+    // Read first, so that a take which is sealed meanwhile is not missed by both reads.
+    response.set_has_open_take(
+        reader.read_record(make_take_key(TakeIndex::kOpen, to_take_id(request.take())))
+            .has_value());
+    *response.mutable_state() = read_state(reader, to_take_id(request.take()));
+    // Read last, so that it covers a state that has expired meanwhile.
+    response.set_expired_unix_ms(read_expired_unix_ms(reader, request.take().room_id()));
   };
-  const Status read_status = co_await replica_.run_read(read_records);
-  if (!read_status) co_return read_status.error();
-  pb::TakeStateBatchResponse result;
-  for (int index = 0; pb::TakeStateResponse & response : responses) {
-    const pb::TakeStateRequest& request = batch.requests(index++);
-    const Status status = replica_.check_epoch(request.take().room_id(), request.group_epoch());
-    *response.mutable_process_numbers() = replica_.list_process_numbers(request.take().room_id());
-    auto& entry = *result.add_entries();
-    if (status) {
-      entry.set_response(response.SerializeAsString());
-    } else {
-      entry.set_epoch_error(status.error().message);
-    }
-  }
-  co_return result;
+  Status status = co_await replica_.run_read(read_record);
+  if (status) status = replica_.check_epoch(request.take().room_id(), request.group_epoch());
+  *response.mutable_process_numbers() = replica_.list_process_numbers(request.take().room_id());
+  co_return make_response(status, std::move(response));
 }
 
 Future<Result<pb::ListTakesResponse>> ReadService::list_finished_takes(

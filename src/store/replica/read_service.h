@@ -12,7 +12,7 @@ class ReadService {
 
  private:
   Future<Result<pb::PlacementMap>> get_placement_map(pb::PlacementMapRequest request);
-  Future<Result<pb::TakeStateBatchResponse>> get_take_states(pb::TakeStateBatchRequest batch);
+  Future<Result<pb::TakeStateResponse>> get_take_state(pb::TakeStateRequest request);
   Future<Result<pb::ListTakesResponse>> list_finished_takes(pb::ListTakesRequest request);
   Future<Result<pb::Manifest>> read_manifest(pb::ReadManifestRequest request);
   Future<Result<pb::StemPage>> read_stem(pb::ReadStemRequest request);
