@@ -95,6 +95,8 @@ void start_from_template(ProcessStores& stores, const fs::path& directory) {
       create_directories(path.parent_path());
       // Tables never change.
       entry.path().extension() == ".sst" ? create_hard_link(entry, path) : copy(entry, path, {});
+      // Writing the copy back must not compete with the measurement.
+      CUCKOO_CHECK(platform::sync_path(path));
     }
   }
   stores.start_processes();

@@ -9,9 +9,12 @@ namespace {
 constexpr Duration kPassInterval = 500ms;
 constexpr Duration kFailedPassDelay = 3s;
 constexpr size_t kTakesPerPage = 16'384;
-constexpr size_t kConcurrentBatchCount = 4;
-constexpr size_t kMinRequestBytes = 256 << 10;
-constexpr size_t kMaxRequestBytes = 12 << 20;
+constexpr size_t kConcurrentBatchCount = 16;
+constexpr size_t kMinRequestBytes = 64 << 10;
+constexpr size_t kInitialRequestBytes = 256 << 10;
+constexpr size_t kMaxRequestBytes = 3 << 20;
+/// Each response changes the size of requests by this fraction.
+constexpr size_t kRequestStepDivisor = 2 * kConcurrentBatchCount;
 /// A take's entries in the index count as this many bytes of a request.
 constexpr size_t kTakeOverheadBytes = 8 << 10;
 /// Requests grow while one and its commit take less than this, and shrink otherwise.
@@ -46,8 +49,8 @@ Rebuilder::Rebuilder(Replica& replica, BlobCopier& copier, Repairer& repairer)
     : replica_(replica),
       copier_(copier),
       repairer_(repairer),
-      request_bytes_(kMinRequestBytes),
-      bytes_per_take_(kTakeOverheadBytes) {
+      request_bytes_(kInitialRequestBytes),
+      bytes_per_take_(kInitialRequestBytes) {
   replica.add_handler(*this, &Rebuilder::fetch_takes);
   complete_takes_periodically();
 }
@@ -187,11 +190,14 @@ Future<Status> Rebuilder::copy_next_blobs(std::span<TakeCopy> copies, std::strin
     co_return status;
   }
   copier_.count_copied_bytes(byte_count);
-  bytes_per_take_ = byte_count / response->takes_size() + kTakeOverheadBytes;
+  const size_t charged_bytes = byte_count + response->takes_size() * kTakeOverheadBytes;
+  bytes_per_take_ = std::max(charged_bytes / response->takes_size(), bytes_per_take_ * 3 / 4);
   if (replica_.environment.scheduler.now() - start_time > kTargetRoundDuration) {
-    request_bytes_ = std::max(request_bytes_ - request_bytes_ / 8, kMinRequestBytes);
-  } else if (2 * bytes_per_take_ * response->takes_size() >= request_bytes_) {
-    request_bytes_ = std::min(request_bytes_ + request_bytes_ / 8, kMaxRequestBytes);
+    request_bytes_ =
+        std::max(request_bytes_ - request_bytes_ / kRequestStepDivisor, kMinRequestBytes);
+  } else if (2 * charged_bytes >= request_bytes_) {
+    request_bytes_ =
+        std::min(request_bytes_ + request_bytes_ / kRequestStepDivisor, kMaxRequestBytes);
   }
   if (replica_.options.repair_bytes_per_second) co_await copier_.charge_bytes(byte_count);
   co_return status;

@@ -44,7 +44,7 @@ class Rebuilder {
   BlobCopier& copier_;
   Repairer& repairer_;
   size_t request_bytes_;
-  /// The mean of the last response.
+  /// Falls only gradually, so that one batch does not get many large takes.
   size_t bytes_per_take_;
 };
 

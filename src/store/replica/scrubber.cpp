@@ -110,10 +110,11 @@ Future<Status> Scrubber::verify_inventory(TakeId take_id) {
   bool needs_repair = false;
   const auto compare_keys = [&](DiskReader& reader) {
     const pb::TakeState state = read_state(reader, take_id);
-    // Only a repair confirms that the chunks lack the erased members.
-    needs_repair =
-        !is_open(state) && (!state.erased_member_ids().empty() ||
-                            list_needed_blobs(reader, state) != list_blobs(reader, take_id));
+    // Only a repair confirms that the chunks lack the erased members. The Rebuilder has the takes
+    // that are marked incomplete.
+    needs_repair = !is_open(state) && !is_incomplete(reader, take_id) &&
+                   (!state.erased_member_ids().empty() ||
+                    list_needed_blobs(reader, state) != list_blobs(reader, take_id));
   };
   const Status status = co_await replica_.run_read(compare_keys);
   if (!status || !needs_repair) co_return status;
