@@ -65,8 +65,11 @@ class ThreadedDisk : public testing::Test {
 
   bool wait_until(const std::function<bool()>& condition) {
     const Time deadline = loop.now() + 60s;
-    while (!condition() && loop.now() < deadline) loop.run_until_ready(loop.sleep_for(50ms));
-    return condition();
+    while (!condition()) {
+      if (loop.now() >= deadline) return false;
+      loop.run_until_ready(loop.sleep_for(50ms));
+    }
+    return true;
   }
 
   [[nodiscard]] bool is_in_a_segment(std::string_view text) const {
@@ -77,12 +80,16 @@ class ThreadedDisk : public testing::Test {
   }
 
   [[nodiscard]] bool is_in_an_index_file(const std::string& text) const {
-    for (const auto& entry : fs::directory_iterator(*directory / "takes-v1/index")) {
-      const Result<std::string> bytes = platform::read_file(entry.path(), kSegmentBytes);
-      // A file that has vanished may have been compacted into one that was not listed.
+    const auto list_paths = [&] {
+      return std::set<fs::path>(fs::directory_iterator(*directory / "takes-v1/index"), {});
+    };
+    const std::set<fs::path> paths = list_paths();
+    for (const fs::path& path : paths) {
+      const Result<std::string> bytes = platform::read_file(path, kSegmentBytes);
       if (!bytes || bytes->find(text) != std::string::npos) return true;
     }
-    return false;
+    // A compaction may have moved it into a file that was not listed.
+    return list_paths() != paths;
   }
 
   const platform::TemporaryDirectory directory = *platform::create_temporary_directory();

@@ -45,9 +45,8 @@ ProcessStores::ProcessStores(const std::filesystem::path& directory, size_t writ
   while (writers_.size() < writer_count) {
     writers_.push_back(create_take_writer(create_environment(),
                                           std::bind_front(&ProcessStores::record_receipts, this)));
-    writers_.back()->set_user_id_resolver([](RoomId room_id, MemberId member_id) {
-      return format_take_id({room_id, member_id});
-    });
+    writers_.back()->set_user_id_resolver(
+        [](RoomId room_id, MemberId member_id) { return format_take_id({room_id, member_id}); });
     // The writers of different mixers do not send at the same time.
     loop_.run_until_ready(loop_.sleep_for(FrameWriter::kSendInterval / writer_count));
   }

@@ -77,6 +77,8 @@ class UserRecordPartitionerFactory final : public rocksdb::SstPartitionerFactory
 /// forever. Blobs and user indexes are not polled, and are too large to compact as eagerly.
 class TombstoneCounter final : public rocksdb::TablePropertiesCollector {
  public:
+  explicit TombstoneCounter(int level) : level_(level) {}
+
   rocksdb::Status AddUserKey(const rocksdb::Slice& key, const rocksdb::Slice&,
                              rocksdb::EntryType type, rocksdb::SequenceNumber, uint64_t) override {
     const std::string_view name = key.ToStringView();
@@ -86,7 +88,8 @@ class TombstoneCounter final : public rocksdb::TablePropertiesCollector {
     return {};
   }
   [[nodiscard]] bool NeedCompact() const override {
-    return tombstone_count_ > kMaxPolledTombstones;
+    // Level 0 is compacted after a few periodic flushes anyway.
+    return level_ != 0 && tombstone_count_ > kMaxPolledTombstones;
   }
   rocksdb::Status Finish(rocksdb::UserCollectedProperties*) override { return {}; }
   [[nodiscard]] rocksdb::UserCollectedProperties GetReadableProperties() const override {
@@ -95,13 +98,14 @@ class TombstoneCounter final : public rocksdb::TablePropertiesCollector {
   [[nodiscard]] const char* Name() const override { return "TombstoneCounter"; }
 
  private:
+  const int level_;
   size_t tombstone_count_ = 0;
 };
 
 class TombstoneCounterFactory final : public rocksdb::TablePropertiesCollectorFactory {
  public:
-  rocksdb::TablePropertiesCollector* CreateTablePropertiesCollector(Context) override {
-    return new TombstoneCounter;
+  rocksdb::TablePropertiesCollector* CreateTablePropertiesCollector(Context context) override {
+    return new TombstoneCounter(context.level_at_creation);
   }
   [[nodiscard]] const char* Name() const override { return "TombstoneCounterFactory"; }
 };

@@ -73,7 +73,10 @@ struct TableRewrite {
 /// True after a read error too.
 bool has_other_value(rocksdb::DB& index, const rocksdb::LiveFileMetaData& table,
                      const RecordValues& values) {
-  rocksdb::SstFileReader reader(index.GetOptions());
+  rocksdb::Options options = index.GetOptions();
+  // The reader would warn that it has no manifest to check the table against.
+  options.info_log = nullptr;
+  rocksdb::SstFileReader reader(options);
   if (!reader.Open(table.directory + "/" + table.relative_filename).ok()) return true;
   const std::unique_ptr<rocksdb::Iterator> entry(reader.NewIterator(make_scan_options()));
   return std::any_of(values.lower_bound(table.smallestkey), values.upper_bound(table.largestkey),

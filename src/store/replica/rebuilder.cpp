@@ -6,8 +6,8 @@
 namespace cuckoo::store {
 namespace {
 
-constexpr Duration kPassInterval = 500ms;
-constexpr Duration kFailedPassDelay = 3s;
+constexpr Duration kRepairInterval = 500ms;
+constexpr Duration kFailedRepairDelay = 3s;
 constexpr size_t kTakesPerPage = 16'384;
 constexpr size_t kConcurrentBatchCount = 16;
 constexpr size_t kMinRequestBytes = 64 << 10;
@@ -70,13 +70,13 @@ Future<Result<pb::FetchTakesResponse>> Rebuilder::fetch_takes(pb::FetchTakesRequ
 }
 
 Detached Rebuilder::complete_takes_periodically() {
-  for (Duration delay = kPassInterval;;) {
-    co_await replica_.environment.scheduler.sleep_for(std::exchange(delay, kPassInterval));
+  for (Duration delay = kRepairInterval;;) {
+    co_await replica_.environment.scheduler.sleep_for(std::exchange(delay, kRepairInterval));
     const auto complete_page = [&](std::vector<TakeId> take_ids) -> Future<Status> {
       take_ids = co_await copy_absent_takes(take_ids);
       const auto repair_one = [&](size_t index) -> Future<Status> {
         const Status status = co_await repairer_.repair_take(take_ids[index]);
-        if (!status) delay = kFailedPassDelay;
+        if (!status) delay = kFailedRepairDelay;
         co_return Status();
       };
       co_return co_await run_concurrently(take_ids.size(), kBackgroundConcurrency, repair_one);
@@ -84,7 +84,7 @@ Detached Rebuilder::complete_takes_periodically() {
     const TakeQuery query{.groups = replica_.get_current_groups(), .limit = kTakesPerPage};
     const Status status =
         co_await visit_take_pages(replica_, TakeIndex::kIncomplete, query, complete_page);
-    if (!status) delay = kFailedPassDelay;
+    if (!status) delay = kFailedRepairDelay;
   }
 }
 
