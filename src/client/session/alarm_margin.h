@@ -24,7 +24,12 @@ class AlarmMargin {
   }
 
   [[nodiscard]] Duration get_margin(Time now, Duration round_trip) const {
-    return std::max(std::min(get_unlimited_margin(now), kMaxRoundTrip - round_trip), Duration());
+    return limit_margin(get_unlimited_margin(now), round_trip);
+  }
+
+  /// The part of `margin` for which the limit on a failover's gap leaves time.
+  static Duration limit_margin(Duration margin, Duration round_trip) {
+    return std::max(std::min(margin, kMaxRoundTrip - round_trip), Duration());
   }
 
  private:

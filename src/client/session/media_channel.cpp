@@ -9,7 +9,10 @@ namespace {
 
 /// Two and a half ticks without a new acknowledgement alarm the standbys.
 constexpr Duration kAlarmTimeout = 50ms;
-/// The same before the first acknowledgement, which takes three round trips.
+/// The most that is added while the primary's packets still arrive. It has then not failed, and
+/// nearly all bursts of uplink loss are shorter.
+constexpr Duration kUplinkLossMargin = 2 * kFrameDuration;
+/// kAlarmTimeout before the first acknowledgement, which takes three round trips.
 constexpr Duration kFirstAlarmTimeout = 1500ms;
 /// Once any mixer has opened a session, one round trip and one repeated Hello remain.
 constexpr Duration kOpenSessionAlarmTimeout = 400ms;
@@ -238,7 +241,11 @@ void MediaChannel::receive_datagram(Time now, ByteSpan datagram,
     traffic_.record_reception(now, *reception, is_primary(link));
     if (is_primary(link) && packet.epoch == epoch_) {
       if (reception->clock_sample) record_clock_sample(*reception->clock_sample);
-      if (reception->clock_sample || now < first_acknowledgement_due_) record_acknowledgement(now);
+      if (reception->clock_sample || now < first_acknowledgement_due_) {
+        record_acknowledgement(now);
+      } else {
+        postpone_alarm(now);
+      }
       record_mix_arrival(now, packet.room_time);
       detect_lost_mixes(now, packet);
     } else if (packet.mix_count > 0 && packet.epoch == epoch_ && reception->clock_sample) {
@@ -292,14 +299,21 @@ void MediaChannel::record_acknowledgement(Time now) {
   }
 }
 
+void MediaChannel::postpone_alarm(Time now) {
+  const Duration extension = AlarmMargin::limit_margin(kUplinkLossMargin, mean_round_trip_);
+  alarm_deadline_ =
+      std::max(alarm_deadline_, std::min(now, last_acknowledged_ + extension) + kAlarmTimeout);
+}
+
 void MediaChannel::record_mix_arrival(Time now, RoomTime send_time) {
   const Time origin = now - send_time.time_since_epoch();
   const Duration deviation = origin - mean_arrival_origin_;
   mean_arrival_origin_ += deviation / (std::chrono::abs(deviation) < kAlarmTimeout ? 16 : 1);
   is_mix_overdue_ = false;
   mix_overdue_time_ = Time::max();
-  if (options_.duplicates_uplink || mean_round_trip_ < kMinEarlyDuplicationRoundTrip ||
-      !traffic_.allows_early_duplication())
+  const Duration alarm_extension = alarm_deadline_ - now - kAlarmTimeout;
+  if (options_.duplicates_uplink || !traffic_.allows_early_duplication() ||
+      mean_round_trip_ + std::max(alarm_extension, Duration()) < kMinEarlyDuplicationRoundTrip)
     return;
   mix_overdue_time_ =
       std::max(now, mean_arrival_origin_ + send_time.time_since_epoch() + kFrameDuration) +

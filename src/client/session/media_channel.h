@@ -106,6 +106,8 @@ class MediaChannel {
   void raise_alarm(Time now);
   void record_clock_sample(const ClockSample& sample);
   void record_acknowledgement(Time now);
+  /// For a packet of the primary that acknowledges nothing new.
+  void postpone_alarm(Time now);
   void record_mix_arrival(Time now, RoomTime send_time);
   void start_early_duplication(Time now);
   void detect_lost_mixes(Time now, const protocol::DownlinkPacket& packet);

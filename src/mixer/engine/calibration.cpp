@@ -52,10 +52,10 @@ CostProbe::CostProbe(EngineKind kind)
 Duration CostProbe::measure_member_cost(
     const std::function<Duration()>& read_thread_cpu_time) const {
   // The faster engine has time for more members.
-  const size_t room_count = kind_ == EngineKind::kMdct ? 63 : 6;
+  const size_t room_count = kind_ == EngineKind::kMdct ? 64 : 8;
   const CostScenario scenario{.packets = packets_,
                               .room_sizes = std::vector<size_t>(room_count, kMaxSeats),
-                              .rooms_per_call = 3,
+                              .rooms_per_call = 4,
                               .frame_count = 4,
                               .warm_up_frame_count = 1};
   return measure_frame_costs(kind_, scenario, read_thread_cpu_time).front();

@@ -110,6 +110,8 @@ class MixRoom {
 
   void record_client_state(Time arrival_time, MemberSession& session,
                            const protocol::UplinkPacket& packet);
+  void answer_as_standby(Time arrival_time, MemberSession& session,
+                         const protocol::UplinkPacket& packet, bool is_newest);
   /// True if the member's permits allow saving `frame`; session.allowed_frames then has its claim.
   /// Marks it as refused if a resend cannot change that.
   bool admit_frame(Tick current_tick, MemberSession& session, const protocol::UplinkFrame& frame,
@@ -122,8 +124,8 @@ class MixRoom {
     return seats_[seat_index].session && !seats_[seat_index].session->is_revoked;
   }
   /// These four are the steps of a relay, on the standby, the primary, the primary and the standby.
-  void relay_uplink(Time arrival_time, const MemberSession& session,
-                    const protocol::UplinkPacket& packet, bool is_newest);
+  void relay_uplink(const MemberSession& session, const protocol::UplinkPacket& packet,
+                    bool is_newest);
   void receive_relayed_uplink(Time arrival_time, size_t seat_index, const RelayedPacket& relayed);
   void relay_downlink(Time now, MemberSession& session, const protocol::DownlinkPacket& packet);
   void receive_relayed_downlink(Time arrival_time, size_t seat_index,
@@ -139,6 +141,8 @@ class MixRoom {
   }
   [[nodiscard]] bool should_request_rejoin() const;
   void copy_view_seats();
+  /// Gives the seat a channel exactly if its member is connected. Returns whether it has one.
+  bool update_channel(Time now, size_t seat_index);
   void close_channel(Seat& seat);
   [[nodiscard]] protocol::Health get_health() const;
   void update_mixing_state(Time now);

@@ -22,14 +22,10 @@ size_t find_rank(const RoomView& view, uint32_t mixer_id) {
 
 }  // namespace
 
-void MixRoom::relay_uplink(Time arrival_time, const MemberSession& session,
-                           const protocol::UplinkPacket& packet, bool is_newest) {
-  const uint32_t primary_id = protocol::get_primary_id(ownership_.get_epoch());
-  if (ownership_.is_backing_up() ||
-      context_.peers.get_silence(arrival_time, primary_id) > kBackupTimeout)
-    return;
+void MixRoom::relay_uplink(const MemberSession& session, const protocol::UplinkPacket& packet,
+                           bool is_newest) {
   context_.peers.send_relayed_packet(
-      {.receiver_id = primary_id,
+      {.receiver_id = protocol::get_primary_id(ownership_.get_epoch()),
        .room_id = room_id_,
        .join_sequence = view_->seats[session.seat_index].join_sequence,
        .is_newest = is_newest,

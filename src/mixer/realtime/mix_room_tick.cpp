@@ -70,6 +70,10 @@ void MixRoom::update_mixing_state(Time now) {
     });
     if (is_behind) ++next_tick_;
     find_awaited_seats();
+    // The rooms that consider a backup before this one's first tick must see its seats as taken.
+    if (ownership_.is_backing_up()) {
+      for (const size_t index : occupied_seats_) update_channel(now, index);
+    }
   } else {
     for (Seat& seat : seats_) close_channel(seat);
   }
@@ -103,21 +107,26 @@ size_t MixRoom::prepare_mix(Time now, std::span<engine::MemberJob, kMaxSeats> jo
   return job_count;
 }
 
-bool MixRoom::prepare_member(Time now, size_t seat_index, Stamp stamp, engine::MemberJob& job) {
+bool MixRoom::update_channel(Time now, size_t seat_index) {
   Seat& seat = seats_[seat_index];
   const std::optional<Time>& last_heard = evidence_[seat_index].last_heard;
   if (!last_heard || now - *last_heard > kMixTimeout) {
     close_channel(seat);
     return false;
   }
+  if (seat.channel) return true;
+  seat.channel = context_.engine->open_channel();
+  if (!seat.channel) return false;
   const bool has_reserved_decoder = view_->codec_profile == pb::CODEC_PROFILE_ANY;
-  if (!seat.channel) {
-    seat.channel = context_.engine->open_channel();
-    if (!seat.channel) return false;
-    seat.channel_seat_count = 1 + (has_reserved_decoder ? protocol::kSeatsPerFallbackDecoder : 0);
-    context_.overload.record_opened_channel(seat.channel_seat_count);
-  }
+  seat.channel_seat_count = 1 + (has_reserved_decoder ? protocol::kSeatsPerFallbackDecoder : 0);
+  context_.overload.record_opened_channel(seat.channel_seat_count);
+  return true;
+}
 
+bool MixRoom::prepare_member(Time now, size_t seat_index, Stamp stamp, engine::MemberJob& job) {
+  if (!update_channel(now, seat_index)) return false;
+  Seat& seat = seats_[seat_index];
+  const bool has_reserved_decoder = view_->codec_profile == pb::CODEC_PROFILE_ANY;
   const MemberSession& session = *seat.session;
   const MemberSession::LiveFrame& frame = session.get_live_frame(next_tick_);
   job.channel = *seat.channel;

@@ -52,20 +52,24 @@ void MixRoom::receive_uplink(Time arrival_time, MemberSession& session,
       save_frame(arrival_time, session, frame, packet.applied_sequence);
     buffer_frame(arrival_time, session, frame, packet.lead, adapts_deadline);
   }
-  if (packet.alarm_time && !ownership_.is_primary())
-    relay_uplink(arrival_time, session, packet, is_newest);
-  if (!is_newest) return;
+  if (!ownership_.is_primary()) answer_as_standby(arrival_time, session, packet, is_newest);
+}
 
-  if (!ownership_.is_primary()) {
-    if (packet.is_streaming && !next_evaluation_time_) next_evaluation_time_ = arrival_time;
-    // A client that merely duplicates its uplink needs a reply only now and then.
-    if (!is_serving(arrival_time, session.seat_index) &&
-        !is_relaying_mixes(arrival_time, session) &&
-        (!packet.is_streaming || packet.alarm_time || packet.report ||
-         context_.overload.is_overloaded())) {
-      protocol::DownlinkPacket reply;
-      send_downlink(arrival_time, session, reply);
-    }
+void MixRoom::answer_as_standby(Time arrival_time, MemberSession& session,
+                                const protocol::UplinkPacket& packet, bool is_newest) {
+  if (is_newest && packet.is_streaming && !next_evaluation_time_)
+    next_evaluation_time_ = arrival_time;
+  if (packet.alarm_time && ownership_.hears_primary(arrival_time) && !ownership_.is_backing_up()) {
+    if (!context_.alarm_budget.admit_packet(arrival_time, evidence_[session.seat_index])) return;
+    relay_uplink(session, packet, is_newest);
+  }
+  // A client that merely duplicates its uplink needs a reply only now and then.
+  if (is_newest && !is_serving(arrival_time, session.seat_index) &&
+      !is_relaying_mixes(arrival_time, session) &&
+      (!packet.is_streaming || packet.alarm_time || packet.report ||
+       context_.overload.is_overloaded())) {
+    protocol::DownlinkPacket reply;
+    send_downlink(arrival_time, session, reply);
   }
 }
 

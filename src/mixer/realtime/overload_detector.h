@@ -12,7 +12,8 @@ inline constexpr Duration kLateMixThreshold = 5ms;
 class OverloadDetector {
  public:
   explicit OverloadDetector(size_t seat_limit)
-      : free_channel_count_(static_cast<int64_t>(seat_limit)) {}
+      : free_channel_count_(static_cast<int64_t>(seat_limit)),
+        failover_excess_count_(free_channel_count_ / kSeatsPerFailoverExcess) {}
 
   /// Call when the thread starts or stops mixing for a member, who takes `seat_count` seats.
   void record_opened_channel(int seat_count = 1) { free_channel_count_ -= seat_count; }
@@ -37,13 +38,18 @@ class OverloadDetector {
   /// True during an overload, and for as long afterwards, up to kMaxStall.
   [[nodiscard]] bool was_just_overloaded() const { return overload_time_ > Duration(); }
   /// True if the thread has no time to spare for a room. One that `is_mixing` has its seats
-  /// already.
-  [[nodiscard]] bool is_saturated(bool is_mixing) const {
-    return was_just_overloaded() || is_short_of_cpu() || free_channel_count_ < (is_mixing ? 0 : 1);
+  /// already. The rooms of a primary that `has_failed` may take a few seats beyond the limit,
+  /// because whole rooms pass the quotas by which the reserve is divided.
+  [[nodiscard]] bool is_saturated(bool is_mixing, bool has_failed = false) const {
+    return was_just_overloaded() || is_short_of_cpu() ||
+           free_channel_count_ + (has_failed ? failover_excess_count_ : 0) < (is_mixing ? 0 : 1);
   }
 
  private:
+  static constexpr int64_t kSeatsPerFailoverExcess = 16;
+
   int64_t free_channel_count_;
+  const int64_t failover_excess_count_;
   Time last_work_time_;
   Time last_poll_time_;
   Time planned_poll_time_ = Time::max();

@@ -67,10 +67,13 @@ bool RoomOwnership::needs_member_report(Time now, protocol::Epoch epoch,
          context_.peers.get_silence(now, mixer_id) > kBackupTimeout;
 }
 
+bool RoomOwnership::hears_primary(Time now) const {
+  return context_.peers.get_silence(now, protocol::get_primary_id(epoch_)) <= kBackupTimeout;
+}
+
 protocol::HealthRank RoomOwnership::get_min_primary_health(Time now) const {
   const uint32_t primary_id = protocol::get_primary_id(epoch_);
-  if (get_beacon_silence(now) > kBeaconLifetime ||
-      context_.peers.get_silence(now, primary_id) > kBackupTimeout)
+  if (get_beacon_silence(now) > kBeaconLifetime || !hears_primary(now))
     return protocol::HealthRank::kDraining;
   const protocol::Health thread_health{.is_overloaded = context_.peers.is_overloaded(primary_id)};
   return std::min(primary_health_, thread_health.get_rank());
@@ -127,7 +130,7 @@ std::optional<StandbyStatus> RoomOwnership::get_standby_status(Time now,
   constexpr RoomId kTransferOrderCount = 64;
   const uint32_t primary_id = protocol::get_primary_id(epoch_);
   StandbyStatus status{
-      .is_saturated = context_.overload.is_saturated(is_mixing()),
+      .is_saturated = context_.overload.is_saturated(is_mixing(), !hears_primary(now)),
       .is_overloaded = context_.overload.is_overloaded(),
       .is_primary_overloaded = context_.peers.is_overloaded(primary_id),
       .is_unheard = context_.peers.is_unheard_by(primary_id),

@@ -50,6 +50,8 @@ class RoomOwnership {
   /// it names is this one, or sends beacons here.
   [[nodiscard]] bool needs_member_report(Time now, protocol::Epoch epoch,
                                          const RoomView& view) const;
+  /// False once the primary's heartbeats have stopped for kBackupTimeout.
+  [[nodiscard]] bool hears_primary(Time now) const;
   /// The lowest health that a member can truthfully report of the primary.
   [[nodiscard]] protocol::HealthRank get_min_primary_health(Time now) const;
   /// Adopts an uncommitted epoch that a client or peer reports, if it is plausible.

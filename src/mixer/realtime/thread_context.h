@@ -2,6 +2,7 @@
 
 #include "base/spsc_queue.h"
 #include "mixer/engine/mix_engine.h"
+#include "mixer/realtime/alarm_budget.h"
 #include "mixer/realtime/off_profile_budget.h"
 #include "mixer/realtime/overload_detector.h"
 #include "mixer/realtime/payload_ring.h"
@@ -83,6 +84,7 @@ struct ThreadContext {
   SpscQueue<Notice> notices;
   ThreadCounters counters;
   OverloadDetector overload;
+  AlarmBudget alarm_budget;
   OffProfileBudget off_profile_budget;
   /// A room has a state change to send to its standbys.
   bool has_urgent_beacons = false;
