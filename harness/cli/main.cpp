@@ -7,6 +7,7 @@
 #include "app/cli/decimal_flags.h"
 #include "app/cli/directory_flags.h"
 #include "harness/cli/commands.h"
+#include "platform/block_cache/block_cache.h"
 #include "platform/server/scheduling.h"
 
 namespace cuckoo::harness_cli {
@@ -189,6 +190,8 @@ class CommandLine {
 }  // namespace cuckoo::harness_cli
 
 int main(int argument_count, char** arguments) {
+  // A burst frees about 15 frames of each of a thread's clients, twice.
+  cuckoo::platform::enable_block_cache(1 << 15);
   spdlog::set_default_logger(spdlog::stderr_logger_mt("cuckoo-harness"));
   spdlog::set_pattern("%v");
   return cuckoo::harness_cli::CommandLine().run_command(argument_count, arguments);

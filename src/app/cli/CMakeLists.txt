@@ -5,6 +5,7 @@ target_link_libraries(cuckoo PRIVATE
   CLI11::CLI11
   PkgConfig::portaudio-2.0
   cuckoo_api_client
+  cuckoo_block_cache
   cuckoo_capi
   cuckoo_echo
   cuckoo_config

@@ -10,6 +10,7 @@
 #include "app/node/browser_listeners.h"
 #include "app/node/node.h"
 #include "base/log.h"
+#include "platform/block_cache/block_cache.h"
 
 namespace cuckoo::cli {
 namespace {
@@ -61,6 +62,9 @@ Status run_configured_node(const CLI::App& command, NodeConfig& flag_values,
     if (Status status = config::load_settings(file, settings); !status) return status;
   }
   apply_given_flags(command, config::bind_node_settings(flag_values), settings);
+  // At most 2.2 MB a thread.
+  constexpr size_t kCachedBlocksPerSize = 256;
+  platform::enable_block_cache(kCachedBlocksPerSize);
   return node::run_node(config);
 }
 

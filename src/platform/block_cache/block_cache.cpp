@@ -1,9 +1,9 @@
-// Replaces a program's operator new and delete with a cache of small blocks for each thread.
-// Frames are freed in bursts, long after they have left the CPU's caches, and free() reads and
-// writes each block and its neighbors. A sized delete here touches none of them.
-// See journal/load-generator.md.
+#include "platform/block_cache/block_cache.h"
+
+#include <malloc.h>
 
 #include <array>
+#include <atomic>
 #include <cstdlib>
 #include <new>
 #include <utility>
@@ -16,8 +16,6 @@ namespace {
 constexpr size_t kSizeStep = 16;
 constexpr size_t kSmallestBytes = 8;
 constexpr size_t kSizeClassCount = 33;
-/// A burst frees about 15 frames of each of a thread's clients, twice.
-constexpr size_t kMaxBlockCount = 1 << 15;
 
 constexpr size_t get_size_class(size_t size) { return (size + kSmallestBytes - 1) / kSizeStep; }
 constexpr size_t get_class_bytes(size_t size_class) {
@@ -30,6 +28,7 @@ struct BlockStack {
   size_t capacity = 0;
 };
 
+constinit std::atomic<size_t> stack_capacity = 0;
 constinit thread_local std::array<BlockStack, kSizeClassCount> stacks;
 /// Later deletes of an exiting thread go to free().
 constinit thread_local bool is_thread_exiting = false;
@@ -46,14 +45,21 @@ struct StackOwner {
 
 /// Returns false if `stack` stays full.
 bool reserve_stack(BlockStack& stack) {
-  if (stack.blocks != nullptr || is_thread_exiting) return false;
+  if (stack.blocks != nullptr || is_thread_exiting || stack_capacity == 0) return false;
   thread_local const StackOwner owner;
-  stack.blocks = static_cast<void**>(std::malloc(kMaxBlockCount * sizeof(void*)));
-  stack.capacity = stack.blocks != nullptr ? kMaxBlockCount : 0;
+  stack.blocks = static_cast<void**>(std::malloc(stack_capacity * sizeof(void*)));
+  stack.capacity = stack.blocks != nullptr ? stack_capacity.load() : 0;
   return stack.capacity != 0;
 }
 
 }  // namespace
+
+void cuckoo::platform::enable_block_cache(size_t max_block_count) {
+  stack_capacity = max_block_count;
+}
+
+// A sanitizer needs its own operator new.
+#ifndef CUCKOO_HAS_SANITIZER
 
 void* operator new(size_t size) {
   if (size <= get_class_bytes(kSizeClassCount - 1)) {
@@ -70,7 +76,12 @@ void* operator new(size_t size) {
   return block;
 }
 
-void operator delete(void* block) noexcept { std::free(block); }
+void operator delete(void* block) noexcept {
+  // A block of another malloc() than glibc's can have a size between two classes.
+  const size_t usable_bytes = malloc_usable_size(block);
+  if (usable_bytes != get_class_bytes(get_size_class(usable_bytes))) return std::free(block);
+  operator delete(block, usable_bytes);
+}
 
 void operator delete(void* block, size_t size) noexcept {
   if (block == nullptr || size > get_class_bytes(kSizeClassCount - 1)) return std::free(block);
@@ -78,3 +89,5 @@ void operator delete(void* block, size_t size) noexcept {
   if (stack.count == stack.capacity && !reserve_stack(stack)) return std::free(block);
   stack.blocks[stack.count++] = block;
 }
+
+#endif

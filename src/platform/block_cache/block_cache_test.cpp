@@ -1,7 +1,10 @@
+#include "platform/block_cache/block_cache.h"
+
 #include <gtest/gtest.h>
 #include <malloc.h>
 
 #include <algorithm>
+#include <ranges>
 #include <thread>
 #include <vector>
 
@@ -13,7 +16,25 @@ using Block = std::vector<uint8_t>;
 /// More than the cache keeps of one size.
 constexpr size_t kBurstBlockCount = 50'000;
 
-TEST(BlockCache, ReusesABurstOfBlocksNewestFirst) {
+class BlockCacheTest : public testing::Test {
+ protected:
+  void SetUp() override {
+#ifdef CUCKOO_HAS_SANITIZER
+    GTEST_SKIP() << "a sanitizer has its own operator new";
+#endif
+    platform::enable_block_cache(1 << 15);
+  }
+};
+
+TEST_F(BlockCacheTest, ReusesABlockThatIsDeletedWithoutItsSize) {
+  std::vector<void*> blocks(100);
+  for (void*& block : blocks) block = operator new(100);
+  for (void* block : blocks) operator delete(block);
+  for (void* block : blocks | std::views::reverse) ASSERT_EQ(operator new(100), block);
+  for (void* block : blocks) operator delete(block);
+}
+
+TEST_F(BlockCacheTest, ReusesABurstOfBlocksNewestFirst) {
   std::vector<Block> blocks(1000, Block(160));
   std::vector<const uint8_t*> addresses(blocks.size());
   std::ranges::transform(blocks, addresses.rbegin(),
@@ -25,7 +46,7 @@ TEST(BlockCache, ReusesABurstOfBlocksNewestFirst) {
   }
 }
 
-TEST(BlockCache, ReturnsEnoughBytesAfterADeleteOfAnySize) {
+TEST_F(BlockCacheTest, ReturnsEnoughBytesAfterADeleteOfAnySize) {
   for (size_t freed_size = 1; freed_size < 600; ++freed_size) {
     for (size_t size = freed_size; size < freed_size + 40; ++size) {
       operator delete(operator new(freed_size), freed_size);
@@ -35,7 +56,7 @@ TEST(BlockCache, ReturnsEnoughBytesAfterADeleteOfAnySize) {
   }
 }
 
-TEST(BlockCache, FreesTheBlocksOfAThreadThatExits) {
+TEST_F(BlockCacheTest, FreesTheBlocksOfAThreadThatExits) {
   const auto free_blocks_on_thread = [] {
     std::vector<Block> blocks(kBurstBlockCount, Block(200));
     std::jthread([&] { blocks.clear(); }).join();
