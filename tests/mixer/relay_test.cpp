@@ -136,6 +136,20 @@ TEST_F(RelayTest, CutInOneDirectionIsRelayedToo) {
   expect_whole_take_without_a_move();
 }
 
+TEST_F(RelayTest, AShortBurstOfUplinkLossRaisesNoAlarm) {
+  start_song();
+  const size_t start_count = cut->sent_datagram_count;
+  for (int second = 0; second < 3; ++second) {
+    const auto partition = network.add_partition({"cut"}, {"mixer-0"}, true);
+    cluster.run_for(3 * kFrameDuration);
+    network.heal_partition(partition);
+    cluster.run_for(1s - 3 * kFrameDuration);
+  }
+  // A frame per tick, and a keepalive per second to each standby.
+  EXPECT_NEAR(cut->sent_datagram_count - start_count, 3 * (50 + 2), 2);
+  expect_whole_take_without_a_move();
+}
+
 TEST_F(RelayTest, RelayEndsWhenThePathReturns) {
   start_song();
   const auto partition = cut_from_mixer(0);

@@ -6,21 +6,27 @@
 
 namespace cuckoo::session {
 
-/// Lengthens the alarm timeout on a link whose jitter and loss keep raising false alarms, each of
-/// which sends frames to both standbys. It settles at one false alarm per kDecayInterval.
+/// Lengthens a timeout on a link whose jitter and loss keep raising false alarms, each of which
+/// sends frames to the standbys.
 class AlarmMargin {
  public:
+  /// Each false alarm adds `step`, so the margin settles at one of them per `decay_interval`.
+  AlarmMargin(Duration step, Duration decay_interval)
+      : step_(step), decay_interval_(decay_interval) {}
+
+  void reset() { level_ = {}; }
+
   /// For an alarm that the same primary ended after `duration`.
   void record_false_alarm(Time now, Duration duration) {
     // No margin would have prevented it.
     if (duration > kMaxMargin) return;
-    level_ = std::min(get_level(now) + kStep, kThreshold + kMaxMargin);
+    level_ = std::min(get_level(now) + step_, kIgnoredAlarmCount * step_ + kMaxMargin);
     level_time_ = now;
   }
 
   /// The margin without the limit that the round trip sets.
   [[nodiscard]] Duration get_unlimited_margin(Time now) const {
-    return std::max(get_level(now) - kThreshold, Duration());
+    return std::max(get_level(now) - kIgnoredAlarmCount * step_, Duration());
   }
 
   [[nodiscard]] Duration get_margin(Time now, Duration round_trip) const {
@@ -33,18 +39,17 @@ class AlarmMargin {
   }
 
  private:
-  static constexpr Duration kStep = 5ms;
-  static constexpr Duration kDecayInterval = 10s;
-  /// A few false alarms change nothing.
-  static constexpr Duration kThreshold = 3 * kStep;
+  static constexpr int kIgnoredAlarmCount = 3;
   static constexpr Duration kMaxMargin = 70ms;
   /// A failover's gap must stay within that of this round trip without a margin.
   static constexpr Duration kMaxRoundTrip = 180ms;
 
   [[nodiscard]] Duration get_level(Time now) const {
-    return std::max(level_ - (now - level_time_) / (kDecayInterval / kStep), Duration());
+    return std::max(level_ - (now - level_time_) / (decay_interval_ / step_), Duration());
   }
 
+  Duration step_;
+  Duration decay_interval_;
   Duration level_{};
   Time level_time_;
 };

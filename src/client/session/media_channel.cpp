@@ -16,8 +16,9 @@ constexpr Duration kUplinkLossMargin = 2 * kFrameDuration;
 constexpr Duration kFirstAlarmTimeout = 1500ms;
 /// Once any mixer has opened a session, one round trip and one repeated Hello remain.
 constexpr Duration kOpenSessionAlarmTimeout = 400ms;
-/// On a link where an alarm would leave a gap above 100 ms, frames go to the first standby as soon
-/// as a mix is this much later than its mean arrival time. False alarms lengthen it.
+/// On a link where an alarm, with its margin, would leave a gap above 100 ms, frames go to the
+/// first standby as soon as a mix is this much later than its mean arrival time. False alarms
+/// lengthen it.
 constexpr Duration kOverdueMixMargin = 12ms;
 constexpr Duration kMinEarlyDuplicationRoundTrip = 55ms;
 /// Beyond the round trip, the time that a standby has to acknowledge an alarm packet.
@@ -282,7 +283,7 @@ void MediaChannel::record_acknowledgement(Time now) {
   last_acknowledged_ = now;
   // On a slow link, alarms come from its queue, for which the timeout already allows.
   if (traffic_.is_congested(now) || traffic_.get_live_payload_limit(false)) {
-    alarm_margin_ = {};
+    alarm_margin_.reset();
   } else if (alarm_time_ && alarm_start_ > first_acknowledgement_due_) {
     alarm_margin_.record_false_alarm(now, now - alarm_start_);
   }
@@ -309,7 +310,7 @@ void MediaChannel::record_mix_arrival(Time now, RoomTime send_time) {
   const Time origin = now - send_time.time_since_epoch();
   const Duration deviation = origin - mean_arrival_origin_;
   mean_arrival_origin_ += deviation / (std::chrono::abs(deviation) < kAlarmTimeout ? 16 : 1);
-  is_mix_overdue_ = false;
+  if (std::exchange(is_mix_overdue_, false)) overdue_margin_.record_false_alarm(now, {});
   mix_overdue_time_ = Time::max();
   const Duration alarm_extension = alarm_deadline_ - now - kAlarmTimeout;
   if (options_.duplicates_uplink || !traffic_.allows_early_duplication() ||
@@ -317,7 +318,8 @@ void MediaChannel::record_mix_arrival(Time now, RoomTime send_time) {
     return;
   mix_overdue_time_ =
       std::max(now, mean_arrival_origin_ + send_time.time_since_epoch() + kFrameDuration) +
-      kOverdueMixMargin + alarm_margin_.get_unlimited_margin(now);
+      kOverdueMixMargin +
+      std::max(alarm_margin_.get_unlimited_margin(now), overdue_margin_.get_unlimited_margin(now));
 }
 
 void MediaChannel::start_early_duplication(Time now) {

@@ -143,7 +143,9 @@ class MediaChannel {
   Duration mean_round_trip_{};
   std::optional<RoomTime> alarm_time_;
   Time alarm_start_;
-  AlarmMargin alarm_margin_;
+  AlarmMargin alarm_margin_{5ms, 10s};
+  /// For early duplication, which costs less than an alarm.
+  AlarmMargin overdue_margin_{2ms, 1s};
   /// The first standby's last backup mix, plus the alarm timeout.
   Time first_backup_end_ = Time::min();
   /// Until then frames still go to the standbys, which may have just acted on an alarm or a health

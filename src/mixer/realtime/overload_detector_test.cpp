@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "base/frame.h"
+
 namespace cuckoo::mixer {
 namespace {
 
@@ -62,6 +64,15 @@ TEST_F(OverloadDetectorTest, AThreadAtItsSeatLimitKeepsItsRoomsButAcceptsNoOther
   EXPECT_FALSE(detector_.is_saturated(true));
   detector_.record_closed_channel();
   EXPECT_FALSE(detector_.is_saturated(false));
+}
+
+TEST(OverloadDetectorLimitTest, OnlyTheRoomsOfAFailedPrimaryMayPassTheSeatLimit) {
+  OverloadDetector detector(800);
+  detector.record_opened_channel(800 + kMaxSeats);
+  EXPECT_TRUE(detector.is_saturated(false));
+  EXPECT_FALSE(detector.is_saturated(false, true));
+  detector.record_opened_channel(800 / 16);
+  EXPECT_TRUE(detector.is_saturated(false, true));
 }
 
 }  // namespace
