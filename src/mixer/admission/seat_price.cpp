@@ -18,18 +18,25 @@ Duration compute_thread_budget(double core_share) {
   return std::max(std::chrono::round<Duration>(share * kBudgetPerCore), kMinBudget);
 }
 
+/// Returns a member's time per tick for kernel I/O, encryption, the protocol, and the control and
+/// writer threads.
+Duration estimate_overhead(const SeatCosts& costs) {
+  // Measured on Zen 3 with workloads/worst-case.toml; see journal/worst-case-overload.md.
+  constexpr Duration kMinOverhead = 10800ns;
+  // A slower engine shows a slower CPU, up to a cost that shows another kind of engine.
+  constexpr Duration kMaxOverhead = 20us;
+  const Duration socket_overhead =
+      std::clamp(costs.engine_cost_per_member * 7 / 4, kMinOverhead, kMaxOverhead);
+  return costs.uses_xdp ? socket_overhead * 3 / 4 : socket_overhead;
+}
+
 }  // namespace
 
 uint32_t compute_thread_seat_limit(const SeatCosts& costs) {
-  // Measured with workloads/worst-case.toml; see journal/seat-price.md. The overhead is kernel
-  // I/O, encryption, protocol and the share of the control and writer threads.
-  constexpr Duration kSocketOverheadPerMember = 20us;
-  constexpr Duration kXdpOverheadPerMember = 13us;
   // Measured in the busiest second of a takeover; see journal/saving-path.md.
   constexpr Duration kControlCostPerMember = 1600ns;
   // The engine is this much slower while the core's other hardware thread is busy.
-  const Duration price = costs.engine_cost_per_member * 3 / 2 +
-                         (costs.uses_xdp ? kXdpOverheadPerMember : kSocketOverheadPerMember);
+  const Duration price = costs.engine_cost_per_member * 3 / 2 + estimate_overhead(costs);
   // All mix threads share one control thread.
   return std::min<size_t>(compute_thread_budget(costs.core_share) / price,
                           kBudgetPerCore / kControlCostPerMember / costs.thread_count);

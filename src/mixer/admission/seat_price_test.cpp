@@ -9,12 +9,21 @@ TEST(SeatPriceTest, AThreadGetsAtMostTheSeatsOfItsShareOfACore) {
   const auto compute_limit = [](double core_share) {
     return compute_thread_seat_limit({.engine_cost_per_member = 8us, .core_share = core_share});
   };
-  EXPECT_EQ(compute_limit(1), 500);
+  EXPECT_EQ(compute_limit(1), 615);
   for (const double core_share : {0.125, 0.5, 0.75}) {
-    EXPECT_LT(compute_limit(core_share), 500 * core_share);
-    EXPECT_GT(compute_limit(core_share), 250 * core_share);
+    EXPECT_LT(compute_limit(core_share), 615 * core_share);
+    EXPECT_GT(compute_limit(core_share), 307 * core_share);
   }
   EXPECT_EQ(compute_limit(0.01), 0);
+}
+
+TEST(SeatPriceTest, OnlyASlowerCpuChangesTheOverhead) {
+  const auto compute_price_us = [](Duration engine_cost) {
+    return 16000.0 / compute_thread_seat_limit({.engine_cost_per_member = engine_cost});
+  };
+  EXPECT_NEAR(compute_price_us(6us) - compute_price_us(4us), 1.5 * 2, 0.1);
+  EXPECT_NEAR(compute_price_us(11us) / compute_price_us(7us), 11.0 / 7, 0.01);
+  EXPECT_NEAR(compute_price_us(40us), 1.5 * 40 + 20, 0.1);
 }
 
 TEST(SeatPriceTest, TheControlThreadLimitsAMixerOfManyThreads) {
