@@ -127,7 +127,7 @@ for 11 s, no fault, no audio room, and 746 clients on one thread. The versions a
 | Before | 17.5, 18.6, 18.4 | |
 | The next client's working set is prefetched in portions of 16 cache lines, into L2, during the current client's work (9647e756) | 18.9, 18.6, 18.3 | No |
 | One pool of link buffers per thread; a smaller working set for a departure | 19.6, 17.8, 17.4 | Yes |
-| `operator new` and `delete` cache small blocks per thread (`harness/block_cache`) | 17.0, 16.8, 16.7 | Yes |
+| `operator new` and `delete` cache small blocks per thread (now `src/platform/block_cache`) | 17.0, 16.8, 16.7 | Yes |
 | A batch covers up to 40 ms instead of 20 | 17.7, 16.1, 17.3 | No: it takes slack from departures |
 
 With 432 clients on the thread, the first row took 20.8 to 21.5 us, and the kept changes 18.4 to 19.9. The noise hides the pool's gain in the table; in one profile each, user time over
