@@ -44,7 +44,7 @@ struct StackOwner {
 };
 
 /// Returns false if `stack` stays full.
-bool reserve_stack(BlockStack& stack) {
+[[maybe_unused]] bool reserve_stack(BlockStack& stack) {
   if (stack.blocks != nullptr || is_thread_exiting || stack_capacity == 0) return false;
   thread_local const StackOwner owner;
   stack.blocks = static_cast<void**>(std::malloc(stack_capacity * sizeof(void*)));

@@ -1,0 +1,1 @@
+# Overload in the worst case
