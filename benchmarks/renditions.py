@@ -63,7 +63,8 @@ class Benchmark:
         config = tomllib.loads((directory / "cluster/client.toml").read_text())
         self.url = config["coordinators"][0]
         self.authorization = f"Bearer {config['api_key']}"
-        with self.open_url("/v1/songs?title=song", (directory / "backing.flac").read_bytes()) as reply:
+        track = (directory / "backing.flac").read_bytes()
+        with self.open_url("/v1/songs?title=song", track) as reply:
             self.song_id = json.load(reply)["id"]
 
     def open_url(self, path: str, track: bytes | None = None) -> Any:
@@ -81,13 +82,15 @@ class Benchmark:
         print(frame_count, self.song_id, file=self.process.stdin, flush=True)
         return f"/v1/takes/{self.process.stdout.readline().strip()}"
 
-    def get_cpu_seconds(self, role: str) -> float:
+    def get_cpu_seconds(self) -> float:
+        """Of the coordinator."""
         children = psutil.Process(self.process.pid).children()
-        return sum(sum(child.cpu_times()[:2]) for child in children if role in child.cmdline())
+        (child,) = [child for child in children if "coordinator" in child.cmdline()]
+        return float(sum(child.cpu_times()[:2]))
 
     def wait_until_idle(self) -> None:
         previous = -1.0
-        while (current := self.get_cpu_seconds("coordinator")) > previous + 0.03:
+        while (current := self.get_cpu_seconds()) > previous + 0.03:
             previous = current
             time.sleep(1)
 
@@ -126,18 +129,18 @@ class Benchmark:
         for index in range(4):
             stem = self.download(f"{take}/stems/{index + 1}?format=opus")
             (self.directory / f"stem-{index}.opus").write_bytes(stem)
-        for name in FORMATS:
+        for name, codec in FFMPEG_CODECS.items():
             rows = []
             for _ in range(3):
                 take = self.record_take(4 * FRAMES_PER_MINUTE)
                 self.wait_until_idle()
-                start = self.get_cpu_seconds("coordinator")
+                start = self.get_cpu_seconds()
                 path = self.directory / f"rendition.{name}"
                 path.write_bytes(self.download(f"{take}/rendition?format={name}"))
                 self.wait_until_idle()
-                rows.append((self.get_cpu_seconds("coordinator") - start,
-                             self.time_ffmpeg(FFMPEG_CODECS[name], name),
-                             self.time_ffmpeg(f"{FFMPEG_CODECS[name]} {MATCHED_OPTIONS[name]}", name)))
+                rows.append((self.get_cpu_seconds() - start,
+                             self.time_ffmpeg(codec, name),
+                             self.time_ffmpeg(f"{codec} {MATCHED_OPTIONS[name]}", name)))
             columns = [" ".join(f"{value:.2f}" for value in column) for column in zip(*rows)]
             print(f"{name}: CPU s {columns[0]}; ffmpeg {columns[1]}; with the same encoder options "
                   f"{columns[2]}; LUFS and dBTP {measure_loudness(path)}")
@@ -155,12 +158,12 @@ class Benchmark:
                 return first_byte_s
 
             self.wait_until_idle()
-            start, start_cpu = time.monotonic(), self.get_cpu_seconds("coordinator")
+            start, start_cpu = time.monotonic(), self.get_cpu_seconds()
             with ThreadPoolExecutor(100) as pool:
                 first_byte_s = statistics.median(pool.map(listen, range(100)))
             print(f"100 listeners of {suffix}: first byte {1000 * first_byte_s:.0f} ms, end "
                   f"{time.monotonic() - start:.1f} s, "
-                  f"CPU {self.get_cpu_seconds('coordinator') - start_cpu:.1f} s")
+                  f"CPU {self.get_cpu_seconds() - start_cpu:.1f} s")
 
 
 def main() -> None:
@@ -169,14 +172,15 @@ def main() -> None:
     parser.add_argument("voice", type=Path)
     parser.add_argument("directory", type=Path, help="is created")
     parser.add_argument("--program", default="build/release/bin/recording_cluster")
-    parser.add_argument("--base-port", type=int, default=14500)
+    parser.add_argument("--base-port", type=int, default=7400)
     arguments = parser.parse_args()
     directory = arguments.directory.absolute()
     directory.mkdir()
     is_archived = arguments.part == "archived"
     command = [arguments.program, directory / "cluster", str(arguments.base_port),
                "archive" if is_archived else "stores", *make_inputs(directory, arguments.voice)]
-    with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True) as process:
+    pipe = subprocess.PIPE
+    with subprocess.Popen(command, stdin=pipe, stdout=pipe, text=True) as process:
         benchmark = Benchmark(directory, process)
         if arguments.part == "cpu":
             benchmark.measure_cpu()

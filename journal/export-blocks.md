@@ -23,7 +23,7 @@ The blocks define the file, so every range is exact. The frame after a block bou
 continuous decode to better than 75 dB (a unit test). The limiter has a finite memory, 1 s back and
 20 ms ahead, for the same reason; the live limiter's recursive gain could not be reused.
 
-FLAC and Ogg keep the second option, because an HTTP range needs the total size first.
+Rendered blocks are now [shared by all readers](render-once.md). FLAC and Ogg keep the second option, because an HTTP range needs the total size first.
 
 ## What did not go as expected
 

@@ -13,20 +13,23 @@ namespace {
 constexpr int kPartPreSkipSamples = 120;
 constexpr std::string_view kPositionsComment = "CUCKOO_POSITIONS=";
 
-/// Stops at the first corrupt page.
-std::vector<std::string> read_ogg_packets(std::string_view file) {
+/// Stops at the first corrupt page. The packets point into `payloads`.
+std::vector<std::string_view> read_ogg_packets(std::string_view file, std::string& payloads) {
+  payloads.reserve(file.size());  // So that appending never moves it.
   ogg_sync_state sync{};
   ogg_sync_init(&sync);
-  std::ranges::copy(file, ogg_sync_buffer(&sync, std::ssize(file)));
+  file.copy(ogg_sync_buffer(&sync, std::ssize(file)), file.size());
   ogg_sync_wrote(&sync, std::ssize(file));
   ogg_stream_state stream{};
   ogg_stream_init(&stream, 0);
-  std::vector<std::string> packets;
+  std::vector<std::string_view> packets;
   for (ogg_page page{}; ogg_sync_pageout(&sync, &page) == 1;) {
     if (ogg_page_bos(&page) != 0) ogg_stream_reset_serialno(&stream, ogg_page_serialno(&page));
     if (ogg_stream_pagein(&stream, &page) != 0) break;
-    for (ogg_packet packet{}; ogg_stream_packetout(&stream, &packet) == 1;)
-      packets.emplace_back(packet.packet, packet.packet + packet.bytes);
+    for (ogg_packet packet{}; ogg_stream_packetout(&stream, &packet) == 1;) {
+      payloads.append(reinterpret_cast<const char*>(packet.packet), packet.bytes);
+      packets.emplace_back(payloads.end() - packet.bytes, payloads.end());
+    }
   }
   ogg_stream_clear(&stream);
   ogg_sync_clear(&sync);
@@ -61,13 +64,15 @@ std::string encode_stem_part(const pb::StemPage& frames) {
 }
 
 std::optional<pb::StemPage> parse_stem_part(std::string_view file) {
-  const std::vector<std::string> packets = read_ogg_packets(file);
+  std::string payloads;
+  const std::vector<std::string_view> packets = read_ogg_packets(file, payloads);
   size_t packet_index = 2;  // After OpusHead and OpusTags.
   if (packets.size() <= packet_index) return std::nullopt;
   const size_t comment_offset = packets[1].find(kPositionsComment);
   if (comment_offset == std::string::npos) return std::nullopt;
-  auto positions = std::string_view(packets[1]).substr(comment_offset + kPositionsComment.size());
+  auto positions = packets[1].substr(comment_offset + kPositionsComment.size());
   pb::StemPage frames;
+  frames.mutable_payloads()->reserve(payloads.size());
   while (!positions.empty()) {
     const auto segment = consume_number(positions, ':');
     const auto first_frame_index = consume_number(positions, '+');

@@ -77,6 +77,16 @@ class CliTest(unittest.TestCase):
             self.assertEqual(stem.getparams()[:4], (1, 2, 48000, take["frame_count"] * 960))
             self.assertFalse(any(stem.readframes(72000)))
             self.assertTrue(any(stem.readframes(stem.getnframes())))
+        rendition_path = self.cluster.directory / "song.wav"
+        self.get_output("take", "render", take_id, f"--output={rendition_path}")
+        with wave.open(str(rendition_path)) as rendition:
+            self.assertEqual(rendition.getparams()[:3], (2, 2, 48000))
+            self.assertTrue(any(rendition.readframes(rendition.getnframes())))
+        for path, cause in ((rendition_path, "--overwrite"), (output_directory, "regular file"),
+                            (output_directory / "song.aiff", "format must be")):
+            render = self.cluster.run_cli("take", "render", take_id, f"--output={path}")
+            self.assertEqual(render.returncode, 2)
+            self.assertIn(cause, render.stderr)
         arguments = ["take", "export", take_id, f"--output-dir={output_directory}"]
         export = self.cluster.run_cli(*arguments)
         self.assertEqual(export.returncode, 2)

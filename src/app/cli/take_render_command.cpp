@@ -2,6 +2,7 @@
 
 #include "app/cli/api_connection.h"
 #include "coordinator/export/export.h"
+#include "platform/files.h"
 #include "protocol/api/target.h"
 
 namespace cuckoo::cli {
@@ -20,8 +21,14 @@ Status download_rendition(const ApiConnection& connection, TakeId take_id,
                           const std::string& format, exporting::OutputFile& file) {
   std::string etag;
   for (uint64_t offset = 0, size = 1; offset < size; offset += kRangeBytes) {
-    Result<http::Response> part = connection.loop.run_until_ready(
-        connection.client.read_rendition(take_id, format, offset, kRangeBytes, etag));
+    const Promise<Result<http::Response>> reply;
+    // The default action of a signal would leave the temporary file.
+    connection.loop.set_termination_handler([reply](int) {
+      reply.resolve(Error{ErrorCode::kUnavailable, "a signal interrupted the download"});
+    });
+    connection.client.read_rendition(take_id, format, offset, kRangeBytes, etag)
+        .then([reply](Result<http::Response> response) { reply.resolve(std::move(response)); });
+    Result<http::Response> part = connection.loop.run_until_ready(reply.get_future());
     if (!part) return part.error();
     const std::string range = part->headers["content-range"];
     const auto file_size = api::parse_number<uint64_t>(range.substr(range.find('/') + 1));
@@ -38,15 +45,19 @@ Status run_take_render(const ApiConnection& connection, TakeId take_id,
   const std::filesystem::path& path = arguments.output_path;
   std::string format = arguments.format;
   if (format.empty()) format = path.has_extension() ? path.extension().string().substr(1) : "m4a";
+  if (std::error_code error; exists(path, error) && !is_regular_file(symlink_status(path, error)))
+    return Error{ErrorCode::kInvalidArgument,
+                 fmt::format("--output {} is not a regular file", path.native())};
   Status status = exporting::check_output_file(path, arguments.overwrites);
   if (!status) return status;
   const Result<api::Take> take = wait_until_take_finished(connection, take_id, 0);
   if (!take) return take.error();
-  const auto file =
-      exporting::OutputFile::create_in(path.has_parent_path() ? path.parent_path() : ".");
+  const std::filesystem::path directory = path.has_parent_path() ? path.parent_path() : ".";
+  const auto file = exporting::OutputFile::create_in(directory);
   if (!file) return file.error();
   status = download_rendition(connection, take_id, format, **file);
   if (status) status = (*file)->publish_as(path);
+  if (status) status = platform::sync_path(directory);
   if (!status) return status;
 
   api::TakeExport result;

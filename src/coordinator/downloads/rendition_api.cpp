@@ -14,6 +14,7 @@ constexpr Duration kKeptLookupTimeout = 1s;
 /// A larger file is rendered only where it is read, and is not kept.
 constexpr uint64_t kMaxKeptBytes = 512 << 20;
 
+/// So that the first listener's first chunk does not share the cores with the later ones.
 constexpr Duration kBackgroundDelay = 100ms;
 
 bool is_never_abandoned() { return false; }
@@ -21,10 +22,10 @@ bool is_never_abandoned() { return false; }
 renditions::RendererPointer make_description_renderer(api::RenditionDescription description,
                                                       const std::string& version) {
   description.set_version(version);
-  const std::string bytes = description.SerializeAsString();
+  std::string bytes = description.SerializeAsString();
   return std::make_shared<renditions::ChunkFunctionRenderer>(
       exporting::FileLayout::make_uniform(0, bytes.size(), bytes.size()),
-      [bytes](uint32_t) { return bytes; });
+      [bytes](uint32_t) { return Result<std::string>(bytes); });
 }
 
 Future<Result<std::string>> read_whole_file(FilePointer file) {
@@ -210,7 +211,6 @@ Future<Result<RenditionApi::RenditionPointer>> RenditionApi::plan_rendition(Subj
 
 Detached RenditionApi::finish_and_keep(KeptFileId id, FilePointer file,
                                        DownloadLimiter::Permit permit) {
-  // The first chunk of the first listener does not have to share the cores.
   co_await queue_.get_scheduler().sleep_for(kBackgroundDelay);
   Status status = co_await file->produce_all_chunks(RenderQueue::kBackgroundRank);
   if (status && kept_files_) status = co_await kept_files_->keep_file(id, file);

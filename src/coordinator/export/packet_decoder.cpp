@@ -35,7 +35,8 @@ class SpectrumBatch {
     celt::FrameDecoder decoder(kDecoderBatchFrames);
     for (size_t index = 0; index < packets.size(); ++index) {
       const celt::OpenedFrame& frame = frames_[index];
-      if (is_silent_[index] || (is_silent_[index] = frame.is_valid && frame.is_silence)) continue;
+      is_silent_[index] = is_silent_[index] || (frame.is_valid && frame.is_silence);
+      if (is_silent_[index]) continue;
       if (!frame.is_valid || !frame.is_intra || frame.post_filter.is_enabled() ||
           frame.log_level > kMaxFrameLogLevel)
         return false;

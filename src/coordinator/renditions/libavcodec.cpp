@@ -21,9 +21,10 @@ struct Libavcodec {
   void* handle = dlopen("libavcodec.so." AV_STRINGIFY(LIBAVCODEC_VERSION_MAJOR), RTLD_LAZY);
   std::string error = handle == nullptr ? dlerror() : "";  // NOLINT(concurrency-mt-unsafe)
 
+// NOLINTBEGIN(bugprone-macro-parentheses)
 #define CUCKOO_LOAD_FUNCTION(name) \
   decltype(&::name) name = reinterpret_cast<decltype(&::name)>(dlsym(handle, #name))
-  // NOLINTBEGIN(bugprone-macro-parentheses)
+  // NOLINTEND(bugprone-macro-parentheses)
   CUCKOO_LOAD_FUNCTION(av_version_info);
   CUCKOO_LOAD_FUNCTION(av_log_set_level);
   CUCKOO_LOAD_FUNCTION(av_dict_parse_string);
@@ -42,7 +43,6 @@ struct Libavcodec {
   CUCKOO_LOAD_FUNCTION(avcodec_open2);
   CUCKOO_LOAD_FUNCTION(avcodec_send_frame);
   CUCKOO_LOAD_FUNCTION(avcodec_receive_packet);
-  // NOLINTEND(bugprone-macro-parentheses)
 #undef CUCKOO_LOAD_FUNCTION
 };
 

@@ -81,7 +81,7 @@ Result<std::string> compute_rendition_identity() {
   // Raise it with any change to the rendered bytes.
   constexpr int kRenditionVersion = 2;
   const Result<std::string> libraries = get_libavcodec_versions();
-  if (!libraries) return libraries;
+  if (!libraries) return libraries.error();
   Result<Rendition> probe = plan_rendition(make_probe_take(), {}, std::nullopt);
   if (!probe) return probe.error();
   // 16 bits would hide the last bits of the arithmetic.
@@ -94,7 +94,7 @@ Result<std::string> compute_rendition_identity() {
   const auto rendition = std::make_shared<const Rendition>(std::move(*probe));
   for (const FileFormat& format : kAudioFormats) {
     const Result<std::string> bytes = (*open_rendition_file(rendition, format))->render_chunk(0);
-    if (!bytes) return bytes;
+    if (!bytes) return bytes.error();
     text += *bytes;
   }
   return fmt::format("{:02x}", fmt::join(protocol::compute_sha256(as_byte_span(text)), ""));

@@ -47,7 +47,7 @@ Samples make_noise(double duration_s, double level_db, double corner_hz, uint32_
 
 Samples make_voice(double duration_s, double level_db, uint32_t seed = 1) {
   Samples samples =
-      audio::synthesize_voice(seed, static_cast<int>(duration_s * kFramesPerSecond), 1);
+      audio::synthesize_voice(seed, static_cast<int>(duration_s * kFramesPerSecond), 1.0F);
   const float gain = to_gain(level_db - audio::compute_level_db(samples));
   for (float& sample : samples) sample *= gain;
   return samples;
@@ -185,6 +185,7 @@ TEST(PacketDecoderTest, AgreesWithLibopusWithAndWithoutPrediction) {
     const auto packets = audio::encode_stream(
         make_voice(2, -20), {.complexity = 10, .prediction_disabled = is_independent});
     std::vector<std::string> texts;
+    texts.reserve(packets.size());
     for (const audio::Packet& packet : packets) texts.emplace_back(as_string_view(packet));
     EXPECT_GT(
         audio::measure_snr_db(audio::decode_stream(packets), exporting::decode_packets(texts)), 40);

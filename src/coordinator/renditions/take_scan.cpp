@@ -31,9 +31,9 @@ void sample_cells(std::span<const uint32_t> cells, size_t count, std::set<uint32
   count = std::min(count, cells.size());
   for (size_t part = 0; part < count; ++part) {
     const size_t first = part * cells.size() / count;
-    const auto size = static_cast<double>((part + 1) * cells.size() / count - first);
+    const size_t size = (part + 1) * cells.size() / count - first;
     const double phase = std::fmod(static_cast<double>(part) * std::numbers::phi, 1);
-    sample.insert(cells[first + static_cast<size_t>(phase * size)]);
+    sample.insert(cells[first + static_cast<size_t>(phase * static_cast<double>(size))]);
   }
 }
 
