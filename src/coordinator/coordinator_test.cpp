@@ -154,7 +154,7 @@ TEST_F(CoordinatorTest, OpenApiFileListsExactlyTheServedRoutes) {
   std::set<std::string> documented_routes;
   const std::map<std::string, std::string> methods = {
       {"    get:", "GET"}, {"    post:", "POST"}, {"    put:", "PUT"}, {"    delete:", "DELETE"}};
-  for (std::string line, path; std::getline(specification, line);) {
+  for (std::string line, path; std::getline(specification, line) && line != "webhooks:";) {
     if (line.starts_with("  /")) path = line.substr(1, line.size() - 2);
     if (methods.contains(line)) documented_routes.insert(methods.at(line) + path);
   }
