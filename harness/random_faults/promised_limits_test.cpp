@@ -225,7 +225,7 @@ TEST(SlowPromisedLimitTest, OneWayCutOfAPrimaryThatHasJustTakenOver) {
                              .action = workload::FaultAction::kPartition,
                              .target = "mixer:" + node_id.substr(node_id.find('-') + 1),
                              .one_way = true});
-  expect_known_miss("MISS-81", get_longest_gap_ms(summarize_simulation(workload)), kPromisedGapMs);
+  EXPECT_LE(get_longest_gap_ms(summarize_simulation(workload)), kPromisedGapMs);
 }
 
 /// Keeps the last to leave of each tick's mixes. Returns how many earlier copies it removed.

@@ -118,10 +118,11 @@ void MediaChannel::update_epoch(Time now) {
   highest_epoch_ = std::max(highest_epoch_, epoch_);
   if (protocol::get_primary_id(epoch_) == protocol::get_primary_id(previous_epoch)) return;
   duplication_end_ = first_backup_end_ = Time::min();
-  // The new primary needs a round trip to acknowledge anything, and the frames that it still lacks.
-  first_acknowledgement_due_ = now + round_trip_ + kFrameDuration;
   const auto primary =
       std::ranges::find(links_, protocol::get_primary_id(epoch_), &MixerLink::get_mixer_id);
+  // The new primary needs a round trip to acknowledge the stream, and the frames that it lacks.
+  const Time stream_start = primary != links_.end() ? primary->get_stream_start(now) : now;
+  first_acknowledgement_due_ = std::max(now + 1ns, stream_start + round_trip_ + kFrameDuration);
   if (primary != links_.end() && now - primary->get_last_sent() > kFrameDuration) {
     send_packet(now, *primary,
                 {.recent_frame_count = is_capturing(now) ? FrameOutbox::kRecentFrameCount : 0});

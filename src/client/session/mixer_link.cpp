@@ -156,6 +156,7 @@ size_t MixerLink::send_uplink(Time now, protocol::UplinkPacket& packet) {
   if (!packet.is_streaming || packet.alarm_time || packet.report ||
       protocol::get_primary_id(packet.epoch) == get_mixer_id())
     paths_.record_request(now);
+  stream_start_ = get_stream_start(now);
   last_sent_ = now;
   ++send_counter_;
   protocol::DatagramBuffer buffer;

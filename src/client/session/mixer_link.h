@@ -74,6 +74,10 @@ class MixerLink {
     return acknowledged_counter_ < send_counter_;
   }
   [[nodiscard]] Time get_last_sent() const { return last_sent_; }
+  /// Since when a packet has gone to the mixer about every tick, or `now`.
+  [[nodiscard]] Time get_stream_start(Time now) const {
+    return now - last_sent_ > 2 * kFrameDuration ? now : stream_start_;
+  }
   /// True if the mixer has sent nothing for so long that it may have dropped the session.
   [[nodiscard]] bool is_silent(Time now) const;
   [[nodiscard]] Time get_last_received() const { return last_received_; }
@@ -116,6 +120,7 @@ class MixerLink {
   std::optional<uint64_t> path_token_;
   MixerStatus status_;
   Time last_sent_;
+  Time stream_start_ = last_sent_;
   Time last_received_;
   Time next_report_;
   Time acknowledged_send_time_;

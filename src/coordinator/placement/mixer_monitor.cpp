@@ -104,21 +104,33 @@ Detached MixerMonitor::find_relay(std::shared_ptr<Mixer> mixer) {
   };
   co_await environment_.scheduler.sleep_for(kRelayProbeDelay);
   if (has_answered()) co_return;
-  std::string address = mixer->relay_address;
+  const std::string address =
+      mixer->relay_address.empty() ? draw_relay_address(*mixer) : mixer->relay_address;
   if (address.empty()) {
-    std::vector<const Mixer*> peers;
-    for (const auto& [node_id, peer] : mixers_) {
-      if (peer->load && peer != mixer) peers.push_back(peer.get());
-    }
-    if (peers.empty()) co_return;
-    address = peers[environment_.random.draw_index(peers.size())]->node.rpc_address();
+    mixer->is_silent = false;
+    co_return;
   }
+  const pb::PingRequest ping;
+  auto relay_ping = environment_.transport.call<pb::PingRequest>(address, ping, kRelayProbeTimeout);
   const pb::RelayRequest request = cluster::make_relay_request(
-      mixer->node.id(), pb::PingRequest().GetTypeName(), "", kRelayProbeTimeout);
+      mixer->node.id(), ping.GetTypeName(), "", kRelayProbeTimeout);
   const auto reply =
       co_await environment_.transport.call<pb::PingRequest>(address, request, kRelayProbeTimeout);
+  // If the relay does not answer either, this coordinator may be the one that is cut off.
+  const Result<pb::PingRequest> relay_reply = co_await relay_ping;
   mixer->relay_address = reply && !has_answered() ? address : "";
-  mixer->is_silent = !reply && !has_answered();
+  mixer->is_silent = !reply && relay_reply && !has_answered();
+}
+
+std::string MixerMonitor::draw_relay_address(const Mixer& target) {
+  std::vector<const Mixer*> relays;
+  for (const auto& [node_id, mixer] : mixers_) {
+    if (mixer->load && mixer.get() != &target) relays.push_back(mixer.get());
+  }
+  if (relays.empty()) return "";
+  // The half that has answered last is the least likely to have failed together with `target`.
+  std::ranges::stable_sort(relays, std::greater(), &Mixer::load_time);
+  return relays[environment_.random.draw_index((relays.size() + 1) / 2)]->node.rpc_address();
 }
 
 Duration MixerMonitor::get_poll_interval() const {

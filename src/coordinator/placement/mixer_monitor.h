@@ -24,7 +24,7 @@ class MixerMonitor {
     Time load_time = Time::min();
     /// Of another mixer through which this one answers, while it does not answer directly.
     std::string relay_address;
-    /// It answers neither directly nor through another mixer.
+    /// It answers neither directly nor through another mixer, which itself does answer.
     bool is_silent = false;
     /// Seats admitted through this coordinator since the last poll.
     uint32_t admitted_seats = 0;
@@ -55,6 +55,8 @@ class MixerMonitor {
   Detached poll_mixer(std::shared_ptr<Mixer> mixer);
   /// Updates `relay_address` if the poll that starts now is not answered soon.
   Detached find_relay(std::shared_ptr<Mixer> mixer);
+  /// Returns an empty string if no other mixer answers.
+  std::string draw_relay_address(const Mixer& target);
   Detached copy_loads();
   [[nodiscard]] pb::MixerLoadList list_loads() const;
   [[nodiscard]] Duration get_poll_interval() const;
