@@ -1,4 +1,4 @@
-# MISS-10: a room that loses all three mixers (fixed for a partition only)
+# MISS-10: a room that loses all three mixers (within 2 s, but not 300 ms)
 
 **Found by.** Fault scenarios. All figures are simulated.
 
@@ -31,3 +31,24 @@ large cluster still misses 2 s in a partition, because its nodes notice a loss o
 `room-loses-all-mixers` fell from 6,620 to 1,660 ms, and that of `power-loss` stayed at 8,000 ms. It was left out: one member's outage would then place a room again whenever a
 coordinator cannot reach its mixers, although they still serve the other members and have etcd, so that nothing makes those members follow. The join, the handshake and the first
 mix take four round trips, which is 720 ms at the promised 180 ms, so no recovery meets the limit.
+
+## The quicker recovery, with a fence
+
+The objection above was that mixers which still have etcd never learn of the new placement. Its commit now also deletes their registrations. A mixer that is alive then
+either sees that and reads its rooms' records, or has lost etcd, which the members' lease already covers. If only its watch stalls, it mixes on, but can neither commit nor pass a capture fence.
+So any rejoin may place a room whose mixers are all silent, and no client flag is needed.
+
+| Change | Gain |
+|---|---|
+| Silence is enough | 6,620 to 1,660 ms, as above |
+| A member who hears no mixer rejoins after 600 ms and up to 125 ms, instead of 1 s and up to 625 ms | To 900 ms at a round trip of 36 ms, and 1,430 ms at 170 ms |
+| A rejoin starts the mixers' next polls at once | Not measured. With 1,000 mixers the poll interval alone is 2 s |
+
+`power-loss` fell from 8.0 to 6.4 s, of which the outage is 3 s. The limit of 300 ms is still missed.
+
+**Silence needs a witness.** In seed 93009499 a coordinator that had been cut off took all mixers for silent, and placed a room again that had a live primary.
+A mixer is now silent only if the relay that fails to reach it answers a ping itself.
+
+**Rejected.** A lease's remaining time would prove a loss of etcd without a write, but etcd reports whole seconds, and a large cluster's mixers notice the loss only after 2 s.
+
+**Tests.** `SlowLostMixersTest`, `RoomRouterTest.RejoinDoesNotWaitForTheLeaseOfASilentPrimary`, `Admission.PrimaryWithEtcdGivesUpARoomThatWasPlacedAgainForItsSilence`, and that seed.

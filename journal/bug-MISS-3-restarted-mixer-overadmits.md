@@ -44,3 +44,18 @@ that they have, and the newest mixer gets too few. In the simulator the survivor
 
 **Still open.** The excess of those 5 s is that test's expected failure. A mixer becomes a first standby only after a poll and two changes of placement, about 2 s, so no
 choice of standbys can use its seats if the rack is lost sooner after its start.
+
+## The excess itself (fixed)
+
+**A wrong guess.** The paragraph above blames the newest mixer's lack of time. In fact it was first standby for 248 seats, and an older one for only 72: beyond the quotas, nothing balanced the roles.
+
+| Change | Most seats on a survivor, with a limit of 216 and all 648 seats taken |
+|---|---|
+| None | 312 |
+| A thread above its capacity gives each peer a share of all its seats, by the seats that the peer has below its limit | 232 |
+| Of two standbys without quota for the whole room, the one with more ranks first | 220, which is one room over |
+| Also: move only rooms whose first standby is the target | 220. Left out, because rebalancing then stopped two rooms short |
+
+With the loss up to 8 s later, six of seven runs had 220, and one 232: the target of a move ranks first whatever its quota. While a mixer of a full cluster restarts, no choice of standbys covers a rack, and `covered_loss` says so.
+
+**Test.** `Admission.MixersStayWithinTheirSeatLimitsIfARackIsLostBeforeRebalancing`.

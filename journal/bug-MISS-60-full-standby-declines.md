@@ -20,3 +20,7 @@ its limit still declines a room with members.
 that is at its seat limit by the peer with the most seats below its own (`Admission.RoomLeavesAPrimaryWithoutStoresAlthoughItsStandbysAreFull`). If no peer has any, the room stays
 and its clients keep their frames, because a move would degrade other rooms.
 `Admission.ExpectedFailureMiss60EveryPeerIsFull` shows that.
+
+**Every peer is full (fixed).** The primary then sets `needs_full_standby` in the placement, and a standby takes the room as it would after a crash. Reserved seats are mostly not all in use, and a thread that
+really mixes as many members as its limit still declines. The first version moved the room back and forth, because the mixer without stores was the only one with seats for the excess. Such a mixer now offers none while another peer
+has the stores. Relaying the frames through a peer would need no seats at all, but a second path in every writer thread. The test is `Admission.RoomLeavesAPrimaryWithoutStoresAlthoughEveryPeerIsFull`.

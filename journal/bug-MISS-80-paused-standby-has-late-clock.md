@@ -1,4 +1,4 @@
-# MISS-80: a standby that was paused while it received a room had a late clock (partly fixed)
+# MISS-80: a standby that was paused while it received a room had a late clock
 
 **Found by.** A developer, in seed 53007352. All figures are simulated.
 
@@ -18,3 +18,7 @@ the longest gap of six seeds fell from 960 to 1,400 ms to 140 to 220 ms.
 
 **Still open.** If the primary dies just before the pause ends, nothing corrects the clock, and the gap is up to 1.5 s after a pause of 1.1 s:
 `SlowExpectedFailureTest.Miss80PrimaryDiesWhileItsNewStandbyIsPaused`. The standby would have to ask the other one for the time, which was not built.
+
+**The rest (fixed).** A sync said "the room time is now T", which a delay makes false. It now also carries the sender's monotonic time. Each poll of a peer bounds the offset of that clock, and the least delayed
+one counts, so the standby knows the message's age. A bound that a later poll contradicts is dropped, as after a suspension of either machine. The repeated sync stays for a standby that has not polled its primary yet.
+It costs about 20 bytes per sync and poll. The tests are `SlowPromisedLimitTest.PrimaryDiesWhileItsNewStandbyIsPaused` and `PeerClock`.
