@@ -257,6 +257,11 @@ TEST(Take, WriterProbesFewOfManyStoresButNoticesTheLossOfItsOwn) {
   for (StoreCluster::Store& store : cluster.stores) store.node->process.pause();
   cluster.run_for(1200ms);
   EXPECT_FALSE(cluster.get_writer().is_writable(1));
+
+  cluster.run_for(5s);
+  const uint64_t outage_count = network.count_traffic().at("mixer-0").sent_message_count;
+  cluster.run_for(6s);
+  EXPECT_LT(network.count_traffic().at("mixer-0").sent_message_count - outage_count, 6 * 90);
 }
 
 TEST(Take, TwoStoresAreRefusedWithTheReason) {

@@ -139,12 +139,15 @@ void ChunkReplicator::retry_backlog(Time now) {
   }
 }
 
-/// Healthy stores that no room needs share one probe per send, whatever their number.
+/// Stores that no room needs share one probe per send, or four if they are unhealthy, whatever
+/// their number. So a store that catches up does not get more probes in a larger cluster either.
 Duration ChunkReplicator::get_probe_interval(const StoreLink& link, Time now) const {
+  constexpr int kUnhealthyProbesPerSend = 4;
   const bool is_healthy = now < link.accepting_until && !link.is_slow && !link.is_low_on_space &&
                           link.uncounted_groups.none() && link.waiting_groups.none();
-  if (!is_healthy || now < link.needed_until) return kProbeInterval;
-  return std::max<Duration>(kProbeInterval, kSendInterval * std::ssize(links_));
+  if (now < link.needed_until) return kProbeInterval;
+  return std::max<Duration>(kProbeInterval, kSendInterval * std::ssize(links_) /
+                                                (is_healthy ? 1 : kUnhealthyProbesPerSend));
 }
 
 void ChunkReplicator::send_batches() {
