@@ -48,8 +48,8 @@ It now uses the one that created the link. No download failed on a live coordina
 
 ## Replicas
 
-This was found by reading, because three stores never move a group. With more, the groups of an absent zone move after 15 s, and each then has two replicas in one of the other zones.
-They moved back only once the copies were complete, 64 groups at a time and to any store. The returned stores were `up` meanwhile, and the loss of another zone stopped half of the groups.
+This was found by reading, because three stores never move a group; `Fault.AnotherRackMayFailOnceTheReturnedStoresAreActive` shows it. With more, the groups of an absent zone move after 15 s, and each then has two replicas in one of the other zones.
+They moved back only once the copies were complete, 64 groups at a time and to any store. The returned stores were `up` meanwhile, and takes could not be read after the loss of another zone.
 
 | Option | Result |
 |---|---|

@@ -225,7 +225,7 @@ TEST(Fault, DeadStoresAreReplacedAndThenRemovedFromTheMap) {
 
 TEST(Fault, AnotherRackMayFailOnceTheReturnedStoresAreActive) {
   // The copies that replace the first rack are incomplete when it returns.
-  StoreCluster cluster(6, 1, {.repair_bytes_per_second = 20e3}, 2);
+  StoreCluster cluster(6, 1, {.repair_bytes_per_second = 500}, 2);
   const std::vector<TakeId> take_ids = cluster.record_takes(200);
   for (const size_t index : {0, 1}) cluster.kill_store(index);
   cluster.run_for(20s);
@@ -240,7 +240,7 @@ TEST(Fault, AnotherRackMayFailOnceTheReturnedStoresAreActive) {
   for (int round = 0; cluster.get_store_state(0) != pb::STORE_STATE_ACTIVE ||
                       cluster.get_store_state(1) != pb::STORE_STATE_ACTIVE;
        ++round) {
-    ASSERT_LT(round, 100);
+    ASSERT_LT(round, 3000);
     cluster.run_for(200ms);
   }
   EXPECT_EQ(count_shared_rack_groups(), 0);
