@@ -4,6 +4,7 @@
 #include <gtest/gtest.h>
 
 #include <algorithm>
+#include <future>
 
 #include "harness/load/cluster.h"
 
@@ -61,10 +62,12 @@ INSTANTIATE_TEST_SUITE_P(DISABLED_Large, ClusterSizeTest, testing::Values(300, 1
 // in.
 TEST(DISABLED_ClusterGrowthTest, NoNodeHasMoreTrafficWith1000MixersThanWith300) {
   const auto measure_usage = [](size_t mixer_count, size_t store_count) {
-    return measure_cluster_usage({mixer_count, store_count, 0.3, 3s, 6s});
+    // With 300 stores, each is probed and polled every 15 s by the nodes that do not need it.
+    return measure_cluster_usage({mixer_count, store_count, 0.3, 3s, 15s});
   };
-  const ClusterUsage small = measure_usage(300, 100);
+  auto small_run = std::async(std::launch::async, measure_usage, 300, 100);
   const ClusterUsage large = measure_usage(1000, 300);
+  const ClusterUsage small = small_run.get();
   const auto get_heartbeat_rate = [](const ClusterUsage& usage) {
     return std::ranges::max(usage.mixers, {}, &MixerUsage::heartbeats_per_second)
         .heartbeats_per_second;

@@ -3,6 +3,7 @@
 #include "cluster/aligned_delay.h"
 #include "cluster/node_directory.pb.h"
 #include "cluster/relay.h"
+#include "mixer/failover/peer_set.h"
 
 namespace cuckoo::coordinator {
 namespace {
@@ -64,7 +65,9 @@ bool MixerMonitor::is_reachable(const RoomIndex::Entry& room) const {
 Detached MixerMonitor::follow_directory() {
   for (std::optional<uint64_t> version;;) {
     if (std::exchange(version, directory_.get_version()) != directory_.get_version()) {
-      for (const auto& [node_id, node] : directory_.get_nodes()) find_mixer(node_id);
+      size_t ring_index = 0;
+      for (const pb::NodeRecord* node : mixer::arrange_ring(directory_.get_nodes()))
+        find_mixer(node->id())->ring_index = ring_index++;
     }
     co_await environment_.scheduler.sleep_for(kDirectoryInterval);
   }
@@ -112,8 +115,8 @@ Detached MixerMonitor::find_relay(std::shared_ptr<Mixer> mixer) {
   }
   const pb::PingRequest ping;
   auto relay_ping = environment_.transport.call<pb::PingRequest>(address, ping, kRelayProbeTimeout);
-  const pb::RelayRequest request = cluster::make_relay_request(
-      mixer->node.id(), ping.GetTypeName(), "", kRelayProbeTimeout);
+  const pb::RelayRequest request =
+      cluster::make_relay_request(mixer->node.id(), ping.GetTypeName(), "", kRelayProbeTimeout);
   const auto reply =
       co_await environment_.transport.call<pb::PingRequest>(address, request, kRelayProbeTimeout);
   // If the relay does not answer either, this coordinator may be the one that is cut off.

@@ -18,6 +18,8 @@ class MixerMonitor {
     pb::NodeRecord node;
     /// When this run of the process was first seen.
     Time first_seen;
+    /// As in mixer::arrange_ring().
+    size_t ring_index = 0;
     /// Empty unless the last poll was answered.
     std::optional<pb::MixerLoad> load;
     /// When the mixer reported `load`.

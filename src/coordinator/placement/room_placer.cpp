@@ -67,14 +67,16 @@ const MixerPointer& extract_candidate(std::vector<const MixerPointer*>& candidat
 }
 
 /// Each mixer owns a range of room ids in proportion to its capacity. Placement groups are ranges
-/// too, so a mixer writes to few stores while the ids stay uniform over the cluster. An id in a
+/// too, so a mixer writes to few stores while the ids stay uniform over the cluster. The ranges
+/// follow the ring, so the rooms of which it is a standby have nearly the same stores. An id in a
 /// group that the mixer cannot use moves to a random one that it can.
 RoomId draw_room_id(const MixerMonitor& monitor, const MixerMonitor::Mixer& owner, Random& random) {
   uint64_t preceding_weight = 0;
   uint64_t total_weight = 0;
   for (const auto& [node_id, mixer] : monitor.get_mixers()) {
-    if (mixer.get() == &owner) preceding_weight = total_weight;
-    if (mixer->load) total_weight += get_weight(*mixer);
+    if (!mixer->load) continue;
+    total_weight += get_weight(*mixer);
+    if (mixer->ring_index < owner.ring_index) preceding_weight += get_weight(*mixer);
   }
   const uint64_t ids_per_weight = UINT64_MAX / total_weight;
   const RoomId room_id =

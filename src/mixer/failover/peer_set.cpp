@@ -40,22 +40,28 @@ std::set<size_t> choose_partners(size_t index, size_t ring_size, const auto& may
 
 }  // namespace
 
-std::vector<const pb::NodeRecord*> choose_peers(
-    const pb::NodeRecord& self, const std::map<std::string, pb::NodeRecord>& nodes) {
+std::vector<const pb::NodeRecord*> arrange_ring(
+    const std::map<std::string, pb::NodeRecord>& nodes) {
   std::map<std::string_view, size_t> rack_sizes;
   std::map<std::pair<size_t, std::string_view>, const pb::NodeRecord*> ring_order;
+  for (const auto& [node_id, node] : nodes) {
+    if (node.role() == pb::NODE_ROLE_MIXER)
+      ring_order[{rack_sizes[node.rack()]++, node.rack()}] = &node;
+  }
+  std::vector<const pb::NodeRecord*> ring;
+  ring.reserve(ring_order.size());
+  for (const auto& [order, node] : ring_order) ring.push_back(node);
+  return ring;
+}
+
+std::vector<const pb::NodeRecord*> choose_peers(
+    const pb::NodeRecord& self, const std::map<std::string, pb::NodeRecord>& nodes) {
+  const std::vector<const pb::NodeRecord*> ring = arrange_ring(nodes);
+  const size_t own_index = std::ranges::find(ring, self.id(), &pb::NodeRecord::id) - ring.begin();
   // A draining mixer takes no standby role.
   std::set<std::string_view> usable_racks;
-  for (const auto& [node_id, node] : nodes) {
-    if (node.role() != pb::NODE_ROLE_MIXER) continue;
-    ring_order[{rack_sizes[node.rack()]++, node.rack()}] = &node;
-    if (!node.is_draining()) usable_racks.insert(node.rack());
-  }
-  size_t own_index = 0;
-  std::vector<const pb::NodeRecord*> ring;
-  for (const auto& [order, node] : ring_order) {
-    if (node->id() == self.id()) own_index = ring.size();
-    ring.push_back(node);
+  for (const pb::NodeRecord* node : ring) {
+    if (!node->is_draining()) usable_racks.insert(node->rack());
   }
   const auto may_pair = [&](size_t first, size_t second) {
     const std::string& rack = ring[first]->rack();

@@ -8,9 +8,12 @@
 
 namespace cuckoo::mixer {
 
-/// Returns the mixers that can be standbys of `self`'s rooms: its 12 neighbours on a ring that
-/// alternates between racks, without those of its own rack. A mixer that is left with fewer than
-/// two gets distant ones. The relation is symmetric. `nodes` must include `self`.
+/// Returns the mixers among `nodes`, in an order that alternates between racks.
+std::vector<const pb::NodeRecord*> arrange_ring(const std::map<std::string, pb::NodeRecord>& nodes);
+
+/// Returns the mixers that can be standbys of `self`'s rooms: its 12 neighbours on the ring,
+/// without those of its own rack. A mixer that is left with fewer than two gets distant ones. The
+/// relation is symmetric. `nodes` must include `self`.
 std::vector<const pb::NodeRecord*> choose_peers(const pb::NodeRecord& self,
                                                 const std::map<std::string, pb::NodeRecord>& nodes);
 

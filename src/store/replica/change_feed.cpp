@@ -84,7 +84,14 @@ Future<Result<pb::PollChangesResponse>> ChangeFeed::poll_changes(pb::PollChanges
   if (!replica_.metadata.is_current())
     co_return Error{ErrorCode::kUnavailable, "the store is opening its files"};
   pb::PollChangesResponse response;
-  *response.mutable_process_numbers() = replica_.processes.get_numbers();
+  // Those of all stores would make each poll grow with the cluster.
+  ProcessNumbers& numbers = *response.mutable_process_numbers();
+  numbers = replica_.placement.get_map()
+                ? replica_.list_process_numbers(to_group_set(request.groups()) |
+                                                replica_.get_held_groups())
+                : replica_.processes.get_numbers();
+  for (const auto& [node_id, number] : request.process_numbers())
+    numbers[node_id] = replica_.processes.get_number(node_id);
   if (const auto version = replica_.trust.get_disk_version())
     *response.mutable_disk_version() = *version;
   response.set_trust(replica_.trust.get_trust());
