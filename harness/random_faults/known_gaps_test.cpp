@@ -33,10 +33,10 @@ class SlowKnownGapTest : public testing::Test {
       count = )" + std::to_string(room_count));
   }
 
-  /// Pools eight seeds, so that no test depends on one seed's random draws.
-  static Maxima measure_maxima(workload::Workload workload) {
+  /// Pools several seeds, so that no test depends on one seed's random draws.
+  static Maxima measure_maxima(workload::Workload workload, uint64_t seed_count = 8) {
     Maxima maxima;
-    for (; workload.seed <= 8; ++workload.seed) {
+    for (; workload.seed <= seed_count; ++workload.seed) {
       const auto totals =
           checker::summarize_history(*simulator::simulate_workload(workload), 1).compute_totals();
       maxima.gap_ms = std::max(maxima.gap_ms, totals.failover_gap.get_percentile_ms(1));
@@ -74,16 +74,18 @@ TEST_F(SlowKnownGapTest, MembersReturnToTheirLastMixerDuringAnEtcdElection) {
 }
 
 TEST_F(SlowKnownGapTest, FailoverOnASlowLossyUplink) {
-  const auto measure_gap_ms = [](int uplink_kbit_s) {
+  const auto measure_gap_ms = [](int uplink_kbit_s, uint64_t seed_count) {
     const std::string settings = R"(
       faults = [{ at_s = 8, action = "kill", target = "mixer:busiest" }]
       links.home.delay_ms = 20
       links.home.loss_percent = 3
       links.home.uplink_kbit_s = )";
-    return measure_maxima(make_workload(settings + std::to_string(uplink_kbit_s), 4)).gap_ms;
+    return measure_maxima(make_workload(settings + std::to_string(uplink_kbit_s), 4), seed_count)
+        .gap_ms;
   };
-  EXPECT_KNOWN_ISSUE("MISS-9", EXPECT_LE(measure_gap_ms(200), kGapLimitMs));
-  EXPECT_LE(measure_gap_ms(10'000), kGapLimitMs);
+  // About one seed in eight misses the limit.
+  EXPECT_KNOWN_ISSUE("MISS-9", EXPECT_LE(measure_gap_ms(200, 24), kGapLimitMs));
+  EXPECT_LE(measure_gap_ms(10'000, 8), kGapLimitMs);
 }
 
 TEST_F(SlowKnownGapTest, GapAndLagWhileEveryMixerIsSlow) {
