@@ -112,6 +112,10 @@ Result<int> run_seeds(const Arguments& arguments) {
   if (!file_text) return file_text.error();
   const auto store_faults = arguments.has_store_outages ? random_faults::StoreFaults::kLongOutages
                                                         : random_faults::StoreFaults::kShort;
+  using enum random_faults::ArchiveFaults;
+  const auto archive_faults = arguments.has_archive_outage ? kLongOutage
+                              : arguments.has_archive      ? kShort
+                                                           : kNoArchive;
   random_faults::SeedBatch batch(arguments.seed_count);
   std::atomic<size_t> failure_count = 0;
   platform::run_in_parallel(
@@ -120,7 +124,7 @@ Result<int> run_seeds(const Arguments& arguments) {
         const std::string text =
             has_file ? std::regex_replace(*file_text, std::regex(R"((^|\n)seed\s*=.*)"),
                                           fmt::format("$1seed = {}", seed))
-                     : random_faults::generate_workload(seed, store_faults);
+                     : random_faults::generate_workload(seed, store_faults, archive_faults);
         // Written first, so that it is there if the seed crashes the process.
         const std::filesystem::path path =
             arguments.output_directory / fmt::format("seed-{}.toml", seed);

@@ -37,6 +37,8 @@ struct Arguments {
   size_t run_count = 3;
   size_t seed_count = 100;
   bool has_store_outages = false;
+  bool has_archive = false;
+  bool has_archive_outage = false;
   size_t thread_count = 1;
 };
 

@@ -80,6 +80,9 @@ class CommandLine {
     seeds.add_option("--first", arguments_.seed, "First seed (default: 1)");
     seeds.add_option("--workload", arguments_.workload_path,
                      "Vary only the seed of this file, to repeat its faults with other timings");
+    seeds.add_flag("--archive", arguments_.has_archive, "Adds an archive whose bucket fails");
+    seeds.add_flag("--archive-outage", arguments_.has_archive_outage,
+                   "Like --archive, and the bucket is down for a day");
     seeds.add_flag("--store-outages", arguments_.has_store_outages,
                    "Damage one store while any others are silent for up to an hour");
     seeds.add_option("--count", arguments_.seed_count, "Number of seeds")->capture_default_str();

@@ -70,6 +70,12 @@ class Cluster {
   /// Takes the arguments of an earlier apply_fault().
   virtual Status undo_fault(const workload::Fault& fault, const std::vector<NodeRef>& nodes) = 0;
 
+  /// Their times count from `delay` after the call.
+  virtual void start_bucket_faults(Duration /*delay*/) {}
+  /// Call once no take changes any more. True once the bucket's faults have ended, and the archive
+  /// has had the time to move the takes.
+  virtual bool poll_archive() { return true; }
+
   /// Returns the index of the coordinator whose etcd member leads.
   virtual Result<size_t> find_etcd_leader() = 0;
   virtual std::vector<NodeUsage> measure_usage() = 0;

@@ -176,11 +176,14 @@ class Run {
 
   void run_load(RunContext& context) {
     FaultInjector faults(context, scheduler_, testbed_.get_cluster(), history_.run);
+    testbed_.get_cluster().start_bucket_faults(context.start_time - scheduler_.now());
     testbed_.get_cluster().start_cpu_probes();
     const bool have_rooms_ended = drive_rooms(faults);
     history_.run.cpu_probes = testbed_.get_cluster().stop_cpu_probes(context.start_time);
     const Duration rooms_end_time = context.to_run_time(scheduler_.now());
-    const bool is_complete = have_rooms_ended && await_late_takes() && read_takes();
+    const bool is_complete = have_rooms_ended && await_late_takes() && testbed_.run_until([&] {
+      return testbed_.get_cluster().poll_archive();
+    }) && read_takes();
     if (is_complete && !options_.take_path.empty()) save_take();
     stop_clients();
     clear_finish_times_after(rooms_end_time);

@@ -49,6 +49,8 @@ class ProcessCluster final : public load::Cluster {
     if (exists(directory_) && !std::filesystem::is_empty(directory_)) {
       return Error{ErrorCode::kInvalidArgument, directory_.string() + " is not empty"};
     }
+    if (workload_.cluster.archive)
+      return Error{ErrorCode::kInvalidArgument, "only the simulator supports [archive]"};
     platform::raise_open_file_limit();
     if (workload_.cluster.packet_io == workload::PacketIo::kXdp) {
       Result<std::unique_ptr<XdpNetwork>> network = XdpNetwork::create();

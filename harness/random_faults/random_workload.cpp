@@ -43,7 +43,7 @@ jitter_ms = 2
 /// between compilers.
 class Generator {
  public:
-  Generator(uint64_t seed, StoreFaults store_faults) : random_(seed) {
+  Generator(uint64_t seed, StoreFaults store_faults, ArchiveFaults archive_faults) : random_(seed) {
     text_ = fmt::format("name = \"seed-{0}\"\nseed = {0}\nduration_s = {1}\n", seed, kDurationS);
     if (store_faults == StoreFaults::kLongOutages)
       add_number("sealing_period_s", kMaxSilenceS + 60);
@@ -57,6 +57,7 @@ class Generator {
     if (draw_bernoulli(0.3)) add_late_rooms();
     if (draw_bernoulli(0.25)) add_long_absence();
     add_expectations();
+    if (archive_faults != ArchiveFaults::kNoArchive) add_archive(archive_faults);
   }
 
   [[nodiscard]] const std::string& get_text() const { return text_; }
@@ -267,6 +268,23 @@ class Generator {
     if (draw_bernoulli(0.6)) add_event(draw_number(at_s, kDurationS), "crash");
   }
 
+  void add_archive(ArchiveFaults archive_faults) {
+    add_line("\n[archive]");
+    add_number("keep_s", draw_duration(30));
+    const auto add_bucket_fault = [&](std::string_view action, double duration_s) {
+      add_line("\n[[archive.faults]]");
+      add_number("at_s", draw_number(0, kDurationS + 10));
+      add_name("action", action);
+      add_number("duration_s", duration_s);
+      add_number("fraction", draw_number(0.02, 0.5));
+    };
+    for (size_t count = random_.draw_index(4); count > 0; --count) {
+      const std::string_view action = draw_choice({"outage", "fail", "delay", "corrupt"});
+      add_bucket_fault(action, 1 + draw_duration(120));
+    }
+    if (archive_faults == ArchiveFaults::kLongOutage) add_bucket_fault("outage", 86'400);
+  }
+
   SeededRandom random_;
   std::string text_;
   size_t store_count_ = 0;
@@ -276,8 +294,9 @@ class Generator {
 
 }  // namespace
 
-std::string generate_workload(uint64_t seed, StoreFaults store_faults) {
-  return Generator(seed, store_faults).get_text();
+std::string generate_workload(uint64_t seed, StoreFaults store_faults,
+                              ArchiveFaults archive_faults) {
+  return Generator(seed, store_faults, archive_faults).get_text();
 }
 
 }  // namespace cuckoo::random_faults

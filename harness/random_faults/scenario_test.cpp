@@ -109,6 +109,44 @@ TEST(SlowRandomFaultsTest, TakesWaitForSingersWhoReturnJustAfterTheStores) {
   EXPECT_EQ(SeedBatch(1).add_run(0, workload::parse_workload(text)), "");
 }
 
+TEST(SlowRandomFaultsTest, ArchiveFaultsLoseNoFrame) {
+  for (const uint64_t seed : {1, 2, 3}) {
+    const std::string text = generate_workload(seed, StoreFaults::kShort, ArchiveFaults::kShort);
+    EXPECT_EQ(SeedBatch(1).add_run(0, workload::parse_workload(text)), "") << "seed " << seed;
+  }
+}
+
+TEST(SimulatedRunTest, ReadsTheTakesFromTheArchive) {
+  // The stores still have a take when an archiver reads it back, but not at the second read.
+  std::map<std::string, int> read_counts;
+  const auto count_reads = [&](simulator::Bucket& bucket) {
+    bucket.request_hook = [&](const simulator::Bucket::Request& request) {
+      if (request.key.ends_with(".opus") && request.content.empty()) ++read_counts[request.key];
+      return Status();
+    };
+  };
+  const auto workload = workload::parse_workload(generate_workload(1) + "[archive]");
+  ASSERT_TRUE(simulator::simulate_workload(*workload, {}, {.adjust_bucket = count_reads}));
+  EXPECT_GT(std::ranges::count_if(read_counts, [](const auto& entry) { return entry.second > 1; }),
+            3);
+}
+
+TEST(SimulatedRunTest, BucketRefusesRequestsDuringItsOutage) {
+  const auto workload = workload::parse_workload(
+      generate_workload(1) + "[[archive.faults]]\nat_s = 0\naction = \"outage\"\nduration_s = 100");
+  uint64_t refused_count = 0;
+  const auto count_requests = [&](simulator::Bucket& bucket) {
+    // Only a request that the bucket does not refuse gets here.
+    bucket.request_hook = [&, accepted_count = uint64_t{0}](const auto&) mutable {
+      refused_count = -++accepted_count;
+      for (const auto& [kind, count] : bucket.request_counts) refused_count += count;
+      return Status();
+    };
+  };
+  ASSERT_TRUE(simulator::simulate_workload(*workload, {}, {.adjust_bucket = count_requests}));
+  EXPECT_GT(refused_count, 100);
+}
+
 TEST(SimulatedRunTest, SameSeedGivesTheSameHistory) {
   const auto workload = workload::parse_workload(generate_workload(1));
   const auto encode_run = [&] {

@@ -22,6 +22,9 @@ constexpr protocol::Key kClusterSecret{1};
 constexpr const char* kApiKey = "simulated-api-key";
 /// Short enough that a run sees damage found and repaired.
 constexpr Duration kScrubInterval = 2s;
+/// Outlasts the delayed requests and the delays of the archivers' retries.
+constexpr Duration kArchiveCatchUpTime = 2min;
+constexpr Duration kMaxBucketDelay = 30s;
 constexpr size_t kTruncatedBytes = 256 << 10;
 
 std::string get_origin(NodeRef node) { return "http://" + node.get_id(); }
@@ -55,6 +58,7 @@ struct SimulatedCluster::Server {
   std::unique_ptr<mixer::Mixer> mixer;
   std::unique_ptr<store::ChunkStore> chunk_store;
   std::unique_ptr<store::StoreNode> store;
+  std::optional<BucketClient> bucket;
   std::unique_ptr<coordinator::Coordinator> coordinator;
 };
 
@@ -75,6 +79,8 @@ Result<load::ClusterAccess> SimulatedCluster::start_nodes() {
   load::ClusterAccess access{.api_key = kApiKey};
   if (hooks_.adjust_network) hooks_.adjust_network(simulation_.network);
   if (hooks_.adjust_etcd) hooks_.adjust_etcd(simulation_.etcd, simulation_.world);
+  if (spec_.archive) bucket_.emplace(simulation_.network);
+  if (bucket_ && hooks_.adjust_bucket) hooks_.adjust_bucket(*bucket_);
   for (const NodeRef& node : load::list_nodes(spec_)) {
     if (node.role == Role::kStore && hooks_.adjust_disk) hooks_.adjust_disk(machines_[node].disk);
     if (node.role == Role::kCoordinator) access.coordinator_addresses.push_back(get_origin(node));
@@ -103,9 +109,48 @@ void SimulatedCluster::start_node(NodeRef node) {
                                             {.scrub_interval = kScrubInterval});
   } else {
     simulation_.etcd.restart_member(node.index);
-    server.coordinator = coordinator::create_coordinator(
-        environment, server.directory, {.cluster_secret = kClusterSecret, .api_keys = {kApiKey}});
+    coordinator::CoordinatorOptions options{.cluster_secret = kClusterSecret,
+                                            .api_keys = {kApiKey}};
+    if (bucket_) {
+      options.object_store = &server.bucket.emplace(*bucket_, server.node.process);
+      options.archive = {.is_durable = true, .keep_duration = from_seconds(spec_.archive->keep_s)};
+    }
+    server.coordinator = coordinator::create_coordinator(environment, server.directory, options);
   }
+}
+
+void SimulatedCluster::start_bucket_faults(Duration delay) {
+  if (!bucket_) return;
+  const Time origin = bucket_fault_end_time_ = supervisor_.now() + delay;
+  const auto update_faults = [this, origin] {
+    Bucket::Faults& faults = bucket_->faults = {.max_delay = kMaxBucketDelay};
+    for (const workload::BucketFault& fault : spec_.archive->faults) {
+      const Duration age = supervisor_.now() - origin - from_seconds(fault.at_s);
+      if (age < 0s || age >= from_seconds(fault.duration_s)) continue;
+      using enum workload::BucketAction;
+      faults.is_down |= fault.action == kOutage;
+      if (fault.action == kFail)
+        faults.failure_probability = faults.lost_reply_probability = fault.fraction / 2;
+      if (fault.action == kDelay) faults.delay_probability = fault.fraction;
+      if (fault.action == kCorrupt) faults.corruption_probability = fault.fraction;
+    }
+  };
+  for (const workload::BucketFault& fault : spec_.archive->faults) {
+    const Time start_time = origin + from_seconds(fault.at_s);
+    const Time end_time = start_time + from_seconds(fault.duration_s);
+    supervisor_.schedule_at(start_time + 1ms, update_faults);
+    supervisor_.schedule_at(end_time + 1ms, update_faults);
+    bucket_fault_end_time_ = std::max(bucket_fault_end_time_, end_time);
+  }
+}
+
+bool SimulatedCluster::poll_archive() {
+  if (!bucket_) return true;
+  if (!archive_end_time_) {
+    archive_end_time_ = std::max(supervisor_.now(), bucket_fault_end_time_) +
+                        from_seconds(spec_.archive->keep_s) + kArchiveCatchUpTime;
+  }
+  return supervisor_.now() >= *archive_end_time_;
 }
 
 void SimulatedCluster::start_mixer(Server& server) {

@@ -3,6 +3,7 @@
 #include "base/http/http.h"
 #include "harness/load/cluster.h"
 #include "harness/simulated_disk/simulated_disk.h"
+#include "harness/simulator/bucket.h"
 #include "harness/simulator/simulation.h"
 #include "mixer/mixer.h"
 
@@ -18,6 +19,8 @@ struct ClusterHooks {
   std::function<void(Network&)> adjust_network;
   /// Called before any node starts.
   std::function<void(Etcd&, World&)> adjust_etcd;
+  /// Called before any node starts, if the workload has an archive.
+  std::function<void(Bucket&)> adjust_bucket;
 };
 
 /// The production mixers, stores and coordinators, on simulated processes, disks and etcd.
@@ -34,6 +37,8 @@ class SimulatedCluster final : public load::Cluster {
   Status apply_fault(const workload::Fault& fault,
                      const std::vector<load::NodeRef>& nodes) override;
   Status undo_fault(const workload::Fault& fault, const std::vector<load::NodeRef>& nodes) override;
+  void start_bucket_faults(Duration delay) override;
+  bool poll_archive() override;
   Result<size_t> find_etcd_leader() override;
   /// Virtual time has no CPU, and simulated processes share one heap.
   std::vector<load::NodeUsage> measure_usage() override { return {}; }
@@ -75,6 +80,9 @@ class SimulatedCluster final : public load::Cluster {
   ClusterHooks hooks_;
   Process& supervisor_;
   std::unique_ptr<Node> operator_node_;
+  std::optional<Bucket> bucket_;
+  Time bucket_fault_end_time_;
+  std::optional<Time> archive_end_time_;
   std::map<load::NodeRef, Machine> machines_;
   std::map<std::pair<const workload::Fault*, load::NodeRef>, Network::PartitionId> partitions_;
 };

@@ -36,6 +36,27 @@ const Key& draw_weighted(const std::map<Key, double>& weights, Random& random) {
 
 enum class PacketIo { kSocket, kXdp };
 
+enum class BucketAction {
+  kOutage,
+  kFail,  ///< Requests fail before or after their effect.
+  kDelay,
+  kCorrupt,  ///< Reads return a wrong byte.
+};
+
+struct BucketFault {
+  double at_s = 0;
+  BucketAction action = BucketAction::kOutage;
+  double duration_s = 0;
+  /// Of the requests. An outage hits all.
+  double fraction = 0.2;
+};
+
+/// Only the simulator has an archive.
+struct ArchiveSpec {
+  double keep_s = 10;
+  std::vector<BucketFault> faults;
+};
+
 struct ClusterSpec {
   size_t mixers = 3;
   size_t mixer_cores = 1;
@@ -51,6 +72,7 @@ struct ClusterSpec {
   double fixed_margin_ms = 0;
   double late_frame_cost_ms = 0;
   size_t thread_seat_limit = 0;
+  std::optional<ArchiveSpec> archive;
 
   [[nodiscard]] song_clock::DeadlineOptions get_deadline_options() const;
 };

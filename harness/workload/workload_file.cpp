@@ -30,6 +30,7 @@ constexpr std::array kFaultNames{"kill"sv,
 constexpr std::array kClientActionNames{
     "outage"sv,        "rebind"sv,         "change_link"sv,    "crash"sv, "suspend"sv,
     "flood_packets"sv, "flood_commands"sv, "change_latency"sv, "stall"sv, "break_sockets"sv};
+constexpr std::array kBucketActionNames{"outage"sv, "fail"sv, "delay"sv, "corrupt"sv};
 constexpr std::array kPeerGroupNames{"clients"sv, "mixers"sv, "stores"sv, "coordinators"sv};
 constexpr std::array kDistributionNames{"normal"sv, "pareto"sv};
 constexpr std::array kCodecProfileNames{"standard"sv, "any"sv, "celt"sv};
@@ -251,6 +252,19 @@ Fault read_fault(TableReader& reader, const Workload& workload) {
   return fault;
 }
 
+void read_archive(TableReader& reader, ArchiveSpec& archive) {
+  reader.read_number("keep_s", archive.keep_s, kSeconds);
+  reader.read_table_array("faults", [&](TableReader& table) {
+    BucketFault& fault = archive.faults.emplace_back();
+    table.read_number("at_s", fault.at_s, kSeconds);
+    table.read_choice("action", fault.action, kBucketActionNames);
+    table.read_number("duration_s", fault.duration_s, {0, 7 * 86'400});
+    table.read_number("fraction", fault.fraction, kFraction);
+    table.reject_unknown_keys();
+    for (const char* key : {"at_s", "action", "duration_s"}) table.require_key(key);
+  });
+}
+
 ClientEvent read_client_event(TableReader& reader, const Workload& workload) {
   ClientEvent event;
   reader.read_number("at_s", event.at_s, {0, workload.duration_s});
@@ -283,6 +297,9 @@ void read_workload(TableReader& reader, const std::filesystem::path& directory,
   reader.read_number("sealing_period_s", workload.sealing_period_s, kSeconds);
   reader.read_number("playback_fraction", workload.playback_fraction, kFraction);
   reader.read_table("cluster", [&](TableReader& table) { read_cluster(table, workload.cluster); });
+  reader.read_table("archive", [&](TableReader& table) {
+    read_archive(table, workload.cluster.archive.emplace());
+  });
   reader.read_table("links", [&](TableReader& links) {
     for (const std::string& name : links.get_keys()) {
       links.read_table(

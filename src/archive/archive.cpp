@@ -16,6 +16,8 @@ namespace {
 using store::QuorumState;
 using store::TakePage;
 
+constexpr int kMaxErasureRounds = 4;
+
 /// True if the take has moved, or the stores have never heard of it, as in a restored cluster.
 bool is_left_to_archive(const QuorumState& current) {
   return store::is_moved(current.state) ||
@@ -169,30 +171,26 @@ class LayeredClient final : public ArchivingClient {
     co_return outcome ? Status() : store::to_unknown_outcome(outcome.error());
   }
 
-  // An archiver writes a user's index entry before it reads their data from the stores. So either
-  // it misses that data, or this finds the entry.
+  // A rollback of the stores during a round can hide a take from it, so a last round must find
+  // none.
   Future<Result<store::UserErasure>> erase_user(std::string user_id) override {
-    Result<store::UserErasure> erasure = co_await stores_.erase_user(user_id);
-    if (!erasure) co_return erasure;
-    Status status = co_await guard_.check_bucket();
-    const std::string user_hash = store::hash_user_id(user_id);
-    for (std::string start_after; status;) {
-      const auto entries =
-          co_await reader_.list_index(user_hash, start_after, store::kMaxTakesPerPage);
-      if (!entries) co_return store::to_unknown_outcome(entries.error());
-      if (entries->empty()) break;
-      std::map<TakeId, std::set<IndexEntry>> entries_by_take;
-      for (const IndexEntry& entry : *entries) entries_by_take[entry.get_take_id()].insert(entry);
-      auto next_take = entries_by_take.begin();
-      const auto erase_next = [&](size_t) {
-        return erase_from_take((next_take++)->second, erasure->erased_take_count);
-      };
-      status = co_await store::run_concurrently(entries_by_take.size(), store::kTakeConcurrency,
-                                                erase_next);
-      start_after = entries->back().sort_key;
+    size_t erased_take_count = 0;
+    for (int round = 0; round < kMaxErasureRounds; ++round) {
+      Result<store::UserErasure> erasure = co_await stores_.erase_user(user_id);
+      if (!erasure)
+        co_return round == 0 ? erasure.error() : store::to_unknown_outcome(erasure.error());
+      const bool is_last = round != 0 && erasure->erased_take_count == 0;
+      erased_take_count += erasure->erased_take_count;
+      Status status;
+      if (round == 0) status = co_await guard_.check_bucket();
+      if (status)
+        status = co_await erase_indexed_takes(store::hash_user_id(user_id), erased_take_count);
+      if (status) status = co_await record_all_removals();
+      if (!status) co_return store::to_unknown_outcome(status.error());
+      erasure->erased_take_count = erased_take_count;
+      if (is_last) co_return erasure;
     }
-    if (status) status = co_await record_all_removals();
-    co_return status ? erasure : store::to_unknown_outcome(status.error());
+    co_return Error{ErrorCode::kUnknownOutcome, "takes of the user keep finishing"};
   }
 
   Future<Result<bool>> is_take_open(TakeId take_id) override {
@@ -329,6 +327,27 @@ class LayeredClient final : public ArchivingClient {
                            ids.sort_keys[index]);
     };
     co_return co_await store::load_take_page(ids, load_manifest);
+  }
+
+  /// An archiver writes a user's index entry before it reads their data from the stores. So either
+  /// it misses that data, or this finds the entry.
+  Future<Status> erase_indexed_takes(std::string user_hash, size_t& erased_take_count) {
+    for (std::string start_after;;) {
+      const auto entries =
+          co_await reader_.list_index(user_hash, start_after, store::kMaxTakesPerPage);
+      if (!entries) co_return entries.error();
+      if (entries->empty()) co_return Status();
+      std::map<TakeId, std::set<IndexEntry>> entries_by_take;
+      for (const IndexEntry& entry : *entries) entries_by_take[entry.get_take_id()].insert(entry);
+      auto next_take = entries_by_take.begin();
+      const auto erase_next = [&](size_t) {
+        return erase_from_take((next_take++)->second, erased_take_count);
+      };
+      const Status status = co_await store::run_concurrently(entries_by_take.size(),
+                                                             store::kTakeConcurrency, erase_next);
+      if (!status) co_return status;
+      start_after = entries->back().sort_key;
+    }
   }
 
   /// The stores do not list a user's take once they have deleted it or erased the user, perhaps in

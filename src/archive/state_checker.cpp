@@ -55,6 +55,12 @@ void erase_members(pb::Manifest& manifest, const std::set<MemberId>& member_ids)
   store::erase_members(manifest, std::vector(member_ids.begin(), member_ids.end()));
 }
 
+bool is_same_revision(pb::Manifest left, pb::Manifest right, const std::set<MemberId>& erased_ids) {
+  erase_members(left, erased_ids);
+  erase_members(right, erased_ids);
+  return left.SerializeAsString() == right.SerializeAsString();
+}
+
 Error make_unknown_member_error(MemberId member_id) {
   return {ErrorCode::kConflict,
           fmt::format("the stores have data of member {}, whom the archive lacks", member_id)};
@@ -82,12 +88,10 @@ Future<Result<bool>> is_superseded(store::TakeCatalog& catalog, ArchiveReader& r
     if (!store::is_readable(later->state))
       co_return Error{ErrorCode::kUnavailable, "the take has left the stores during the read"};
     if (!stored) co_return true;
-    pb::Manifest archived = revision->build_manifest();
-    for (pb::Manifest* manifest : {&archived, &*stored}) {
-      erase_members(*manifest, listing.erased_member_ids);
-      store::erase_members(*manifest, store::get_erased_members(later->state));
-    }
-    if (archived.SerializeAsString() != stored->SerializeAsString()) co_return true;
+    listing.erased_member_ids.insert(later->state.erased_member_ids().begin(),
+                                     later->state.erased_member_ids().end());
+    if (!is_same_revision(revision->build_manifest(), *stored, listing.erased_member_ids))
+      co_return true;
   }
   co_return false;
 }

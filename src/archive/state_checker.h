@@ -61,6 +61,8 @@ pb::TakeState make_marker(const pb::TakeState& state, const store::BlobRuns& chu
 Future<Result<pb::Manifest>> read_stored_manifest(store::TakeCatalog& catalog,
                                                   store::QuorumState current, uint32_t number);
 void erase_members(pb::Manifest& manifest, const std::set<MemberId>& member_ids);
+/// Ignores the members of `erased_ids`.
+bool is_same_revision(pb::Manifest left, pb::Manifest right, const std::set<MemberId>& erased_ids);
 Error make_unknown_member_error(MemberId member_id);
 
 }  // namespace cuckoo::archive

@@ -234,10 +234,10 @@ Future<Status> TakeMover::verify_copy(pb::TakeState state, std::vector<pb::Manif
   listing.erased_member_ids.merge(list_removals(state).erased_member_ids);
   auto archived_manifests = co_await reader_.verify_take(listing);
   if (!archived_manifests) co_return archived_manifests.error();
-  for (pb::Manifest& manifest : manifests) {
+  for (const pb::Manifest& manifest : manifests) {
     const uint32_t number = manifest.revision();
-    erase_members(manifest, listing.erased_member_ids);
-    if ((*archived_manifests)[number].SerializeAsString() == manifest.SerializeAsString()) continue;
+    if (is_same_revision((*archived_manifests)[number], manifest, listing.erased_member_ids))
+      continue;
     co_return Error{ErrorCode::kDataLoss,
                     fmt::format("object {}{} is missing or differs from the stores' revision",
                                 make_take_prefix(listing.take_id), make_revision_file(number))};
@@ -298,8 +298,12 @@ Future<Result<bool>> TakeMover::move_take(TakeId take_id, pb::ArchiveQueue queue
   if (!status) co_return co_await handle_store_error(status.error());
   const Result<QuorumState> final = co_await catalog_.read_confirmed_state(take_id);
   if (!final) co_return final.error();
-  if (!store::is_readable(final->state) ||
-      store::get_revision(final->state) != store::get_revision(current->state))
+  if (!store::is_readable(final->state)) co_return false;
+  // After a rollback of the stores, the same number can stand for other frames.
+  auto final_manifest = co_await read_stored_manifest(catalog_, *final, store::kNewestRevision);
+  if (!final_manifest) co_return final_manifest.error();
+  if (!is_same_revision(*final_manifest, manifests->back(),
+                        list_removals(final->state).erased_member_ids))
     co_return false;
   const pb::ListRevisionsRequest request;
   const auto contents =

@@ -70,7 +70,7 @@ ArchiveCluster::DiskImages ArchiveCluster::copy_disks() {
   return images;
 }
 
-void ArchiveCluster::restore_disks(const DiskImages& images) {
+void ArchiveCluster::restore_disks(const DiskImages& images, Duration delay) {
   options.accepts_data_loss = true;
   for (size_t index = 0; index < stores.size(); ++index) kill_store(index);
   for (size_t index = 0; index < stores.size(); ++index) {
@@ -78,7 +78,7 @@ void ArchiveCluster::restore_disks(const DiskImages& images) {
     start_store(index);
   }
   options.accepts_data_loss = false;
-  run_for(15s);
+  run_for(delay);
 }
 
 void ArchiveCluster::close_room(RoomId room_id) {

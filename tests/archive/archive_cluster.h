@@ -48,7 +48,7 @@ class ArchiveCluster : public store::StoreCluster {
   /// First waits until every replica has the last writes.
   DiskImages copy_disks();
   /// Restarts all stores at once with `accepts_data_loss`, and waits for their quorums.
-  void restore_disks(const DiskImages& images);
+  void restore_disks(const DiskImages& images, Duration delay = 15s);
   /// Deletes the room's record.
   void close_room(RoomId room_id);
 

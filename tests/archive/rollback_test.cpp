@@ -92,6 +92,30 @@ TEST(ArchiveDivergence, KeepsTheFramesOfBothHistories) {
   EXPECT_THAT(cluster.count_copies(), testing::IsEmpty());
 }
 
+TEST(ArchiveDivergence, PausedArchiverDoesNotDropAnotherRevisionWithTheSameNumber) {
+  ArchiveCluster cluster;
+  const TakeId take_id = cluster.record_take();
+  const auto images = cluster.copy_disks();
+  ASSERT_TRUE(cluster.upload_range(take_id, 30, 40));
+  cluster.run_for(10s);
+  // The last request of the verification reads an index entry.
+  bool is_verified = false;
+  cluster.bucket.request_hook = [&](const auto& request) {
+    is_verified |= request.kind == simulator::Bucket::Request::Kind::kGet &&
+                   request.key.starts_with("archive/users/");
+    return Status();
+  };
+  cluster.start_coordinator(0, kMoveAtOnce);
+  ASSERT_TRUE(cluster.simulation.world.run_until([&] { return is_verified; }));
+  cluster.coordinators[0]->node.process.pause();
+  cluster.restore_disks(images, 6s);
+  cluster.append_range(take_id, 50, 60);
+  cluster.run_for(1s);
+  cluster.coordinators[0]->node.process.resume();
+  cluster.run_for(2min);
+  EXPECT_TRUE(cluster.verify_take(take_id));
+}
+
 /// What has happened to the take, which is never copied, before the erasure that succeeds.
 enum class EarlierRemoval { kNone, kFailedErasure, kFailedDeletion };
 class ArchiveErasureRollback : public testing::TestWithParam<EarlierRemoval> {};
@@ -117,6 +141,27 @@ TEST_P(ArchiveErasureRollback, DoesNotBringBackTheUserOfATakeThatWasNotCopied) {
   cluster.start_coordinators();
   ASSERT_TRUE(cluster.wait_until_moved({take_id}));
   EXPECT_THAT(cluster.find_objects("user-2"), testing::IsEmpty());
+}
+
+TEST(ArchiveErasure, IsNotUndoneByARollbackDuringTheCall) {
+  ArchiveCluster cluster;
+  const TakeId take_id = cluster.record_take();
+  const auto images = cluster.copy_disks();
+  // The stores have erased the user before the first request to the bucket.
+  bool has_request = false;
+  cluster.bucket.request_hook = [&](const auto& request) {
+    has_request |= request.key.starts_with("archive/users/");
+    return Status();
+  };
+  ArchiveCluster::Coordinator eraser(cluster, "eraser", pb::NODE_ROLE_UNSPECIFIED, kMoveAtOnce);
+  cluster.run_for(3s);
+  auto erasure = eraser.client->erase_user("user-2");
+  ASSERT_TRUE(cluster.simulation.world.run_until([&] { return has_request; }));
+  eraser.node.process.pause();
+  cluster.restore_disks(images, 7s);
+  eraser.node.process.resume();
+  ASSERT_TRUE(cluster.wait_for(erasure));
+  EXPECT_EQ(cluster.read_state(take_id).erased_member_ids_size(), 1);
 }
 
 }  // namespace
