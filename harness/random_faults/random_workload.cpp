@@ -268,21 +268,29 @@ class Generator {
     if (draw_bernoulli(0.6)) add_event(draw_number(at_s, kDurationS), "crash");
   }
 
+  /// No promise covers the reads of a moved take while the bucket fails. So either the faults are
+  /// as short as those of nodes, or the takes move only after the singers have seen them finish.
   void add_archive(ArchiveFaults archive_faults) {
+    constexpr double kLongKeepS = 240;
+    const bool has_long_faults =
+        archive_faults == ArchiveFaults::kLongOutage || draw_bernoulli(0.5);
     add_line("\n[archive]");
-    add_number("keep_s", draw_duration(30));
-    const auto add_bucket_fault = [&](std::string_view action, double duration_s) {
+    add_number("keep_s", has_long_faults ? kLongKeepS : draw_duration(30));
+    const auto add_bucket_fault = [&](double at_s, std::string_view action, double duration_s) {
       add_line("\n[[archive.faults]]");
-      add_number("at_s", draw_number(0, kDurationS + 10));
+      add_number("at_s", at_s);
       add_name("action", action);
       add_number("duration_s", duration_s);
       add_number("fraction", draw_number(0.02, 0.5));
     };
     for (size_t count = random_.draw_index(4); count > 0; --count) {
       const std::string_view action = draw_choice({"outage", "fail", "delay", "corrupt"});
-      add_bucket_fault(action, 1 + draw_duration(120));
+      double at_s = draw_number(0, kDurationS + 10);
+      if (has_long_faults && draw_bernoulli(0.4)) at_s += kLongKeepS;
+      add_bucket_fault(at_s, action, has_long_faults ? 1 + draw_duration(120) : draw_duration(5));
     }
-    if (archive_faults == ArchiveFaults::kLongOutage) add_bucket_fault("outage", 86'400);
+    if (archive_faults == ArchiveFaults::kLongOutage)
+      add_bucket_fault(draw_number(0, kDurationS + 10), "outage", 86'400);
   }
 
   SeededRandom random_;

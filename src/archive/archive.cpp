@@ -283,7 +283,8 @@ class LayeredClient final : public ArchivingClient {
     // The stores come first: a take that leaves them meanwhile is in the archive.
     const Result<store::TakeIdPage> stored_ids = co_await catalog_.list_take_ids(request);
     if (!stored_ids) co_return stored_ids;
-    const BucketCheck check = co_await checker_.get_room_check(request.room_id());
+    const BucketCheck check =
+        co_await checker_.get_room_check(request.room_id(), stored_ids->take_ids);
     if (check == BucketCheck::kNone) co_return stored_ids;
     std::set<std::string> sort_keys;
     const ArchiveReader::TakeVisitor add_takes =

@@ -34,31 +34,28 @@ Future<Result<std::string>> ArchiveWriter::write_member_file(TakeListing& listin
   co_return file;
 }
 
-Future<Result<pb::ArchivedMember>> ArchiveWriter::write_stem(TakeListing& listing,
-                                                             MemberId member_id,
-                                                             FrameSource read_frames) {
-  pb::ArchivedMember member;
-  pb::StemPage part_frames;
-  for (Stamp stamp;;) {
-    const Result<pb::StemPage> page = co_await read_frames(stamp);
-    if (!page) co_return page.error();
-    const std::vector<store::StemFrame> frames = store::list_stem_frames(*page);
-    for (const store::StemFrame& frame : frames) {
-      store::append_stem_frame(part_frames, frame);
-      const bool is_last = &frame == &frames.back() && !page->has_more();
-      if (part_frames.segments_size() < kMaxPartFrames && !is_last) continue;
-      const Result<std::string> file =
-          co_await write_member_file(listing, member_id, encode_stem_part(part_frames), "opus");
-      if (!file) co_return file.error();
-      pb::ArchivedMember::Part& part = *member.add_parts();
-      part.set_file(*file);
-      part.mutable_last_position()->set_segment(frame.stamp.segment);
-      part.mutable_last_position()->set_frame_index(frame.stamp.frame_index);
-      part_frames.Clear();
-    }
-    if (!page->has_more()) co_return member;
-    stamp = store::get_next_stamp(*page);
+Future<Status> ArchiveWriter::write_parts(TakeListing& listing, pb::ArchivedMember& member,
+                                          pb::StemPage& frames, bool is_last) {
+  if (!is_last && frames.segments_size() < kMaxPartFrames) co_return Status();
+  const std::vector<store::StemFrame> frame_list = store::list_stem_frames(frames);
+  std::span remaining_frames(frame_list);
+  while (remaining_frames.size() >= (is_last ? 1 : kMaxPartFrames)) {
+    const auto part_frames =
+        remaining_frames.first(std::min<size_t>(remaining_frames.size(), kMaxPartFrames));
+    const Result<std::string> file = co_await write_member_file(
+        listing, member.stem().member_id(), encode_stem_part(part_frames), "opus");
+    if (!file) co_return file.error();
+    pb::ArchivedMember::Part& part = *member.add_parts();
+    part.set_file(*file);
+    part.mutable_last_position()->set_segment(part_frames.back().stamp.segment);
+    part.mutable_last_position()->set_frame_index(part_frames.back().stamp.frame_index);
+    remaining_frames = remaining_frames.subspan(part_frames.size());
   }
+  pb::StemPage unwritten_frames;
+  for (const store::StemFrame& frame : remaining_frames)
+    store::append_stem_frame(unwritten_frames, frame);
+  frames = std::move(unwritten_frames);
+  co_return Status();
 }
 
 Future<Status> ArchiveWriter::write_revision(TakeListing& listing, Revision revision) {

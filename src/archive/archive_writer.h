@@ -17,11 +17,10 @@ class ArchiveWriter {
 
   // These skip the files that `listing` has, and add the others to it. It must outlive the call.
 
-  /// Returns the next page of a stem.
-  using FrameSource = std::function<Future<Result<pb::StemPage>>(Stamp first_stamp)>;
-  /// Returns an entry that has only the stem's parts.
-  Future<Result<pb::ArchivedMember>> write_stem(TakeListing& listing, MemberId member_id,
-                                                FrameSource read_frames);
+  /// Writes `frames`, which follow those of `member`'s parts, as further parts. Unless `is_last`,
+  /// leaves those in `frames` that do not fill one. All arguments must outlive the call.
+  Future<Status> write_parts(TakeListing& listing, pb::ArchivedMember& member, pb::StemPage& frames,
+                             bool is_last);
   /// Writes the members' documents, and then the revision's. Fails with kConflict if that exists.
   Future<Status> write_revision(TakeListing& listing, Revision revision);
 

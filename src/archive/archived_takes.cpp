@@ -211,17 +211,13 @@ Future<Status> ArchivedTakes::revise_take(TakeListing listing, pb::Participant p
                     fmt::format("an archived take accepts uploads until it has {} revisions",
                                 kMaxRevisionsBeforeRefusal)};
   }
-  const ArchiveWriter::FrameSource get_frames = [&](Stamp) {
-    return make_ready_future<Result<pb::StemPage>>(std::move(frames));
-  };
-  const Result<pb::ArchivedMember> stem =
-      co_await writer_.write_stem(listing, member_id, get_frames);
-  if (!stem) co_return stem.error();
-  *member.mutable_parts() = stem->parts();
+  member.clear_parts();
+  Status status = co_await writer_.write_parts(listing, member, frames, true);
+  if (!status) co_return status;
   const uint32_t number = revision.record.manifest().revision() + 1;
   revision.record.mutable_manifest()->set_revision(number);
   // No replica has these frames, so they are read back before the client may drop them.
-  Status status = co_await reader_.verify_stem(take_id, member);
+  status = co_await reader_.verify_stem(take_id, member);
   if (status) status = co_await writer_.write_revision(listing, revision);
   const TakeListing no_removals{take_id};
   std::ignore = co_await writer_.remove_data(no_removals);

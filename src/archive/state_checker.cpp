@@ -175,15 +175,28 @@ Future<Result<QuorumState>> StateChecker::read_checked_state(TakeId take_id) {
   co_return co_await correct_state(std::move(*current), *listing, *annotations);
 }
 
-Future<BucketCheck> StateChecker::get_room_check(RoomId room_id) {
-  auto record_read = read_room_record(room_id);
-  const Result<QuorumState> group = co_await catalog_.read_state({room_id, 0});
-  const Result<pb::RoomRecord> record = co_await record_read;
-  if (!group || !record) co_return BucketCheck::kRequired;
-  int64_t start_unix_ms = record->clock_origin_unix_ms();
-  if (record->coordinator_clock_origin_unix_ms() != 0)
-    start_unix_ms = std::min(start_unix_ms, record->coordinator_clock_origin_unix_ms());
-  co_return get_check(*group, start_unix_ms);
+Future<int64_t> StateChecker::find_room_start_unix_ms(RoomId room_id, QuorumState take) {
+  if (store::is_readable(take.state) && !take.state.is_recovered()) {
+    const auto manifest = co_await read_stored_manifest(catalog_, take, store::kNewestRevision);
+    if (manifest && !manifest->description().segments().empty()) {
+      const Duration room_age = manifest->description().segments(0).start_tick() * kFrameDuration;
+      co_return std::min(take.state.started_unix_ms(), take.state.sealed_unix_ms()) -
+          room_age / 1ms;
+    }
+  }
+  const Result<pb::RoomRecord> record = co_await read_room_record(room_id);
+  if (!record) co_return 0;
+  const int64_t other_unix_ms = record->coordinator_clock_origin_unix_ms();
+  co_return std::min(record->clock_origin_unix_ms(),
+                     other_unix_ms == 0 ? INT64_MAX : other_unix_ms);
+}
+
+Future<BucketCheck> StateChecker::get_room_check(RoomId room_id, std::vector<TakeId> take_ids) {
+  const TakeId take_id = take_ids.empty() ? TakeId{room_id, 0} : take_ids.back();
+  const Result<QuorumState> take = co_await catalog_.read_state(take_id);
+  if (!take) co_return BucketCheck::kRequired;
+  const int64_t start_unix_ms = co_await find_room_start_unix_ms(room_id, *take);
+  co_return get_check(*take, start_unix_ms);
 }
 
 }  // namespace cuckoo::archive

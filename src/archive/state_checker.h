@@ -26,8 +26,8 @@ class StateChecker {
   /// Returns the take's state as the bucket corrects it, and gives the stores the removals and
   /// annotations that they lack.
   Future<Result<store::QuorumState>> read_checked_state(TakeId take_id);
-  /// For the list of the room's takes that the stores have given before this call.
-  Future<BucketCheck> get_room_check(RoomId room_id);
+  /// `take_ids` are the room's takes that the stores have listed before this call.
+  Future<BucketCheck> get_room_check(RoomId room_id, std::vector<TakeId> take_ids);
 
  private:
   /// For what the replicas of `current` have stored from `start_unix_ms` on.
@@ -35,6 +35,8 @@ class StateChecker {
                                       int64_t start_unix_ms) const;
   [[nodiscard]] BucketCheck get_take_check(const store::QuorumState& current) const;
   Future<BucketCheck> get_open_take_check(TakeId take_id);
+  /// From `take`, which is of the room, or else from the room's record. Returns 0 without either.
+  Future<int64_t> find_room_start_unix_ms(RoomId room_id, store::QuorumState take);
   /// Returns an empty record if the room has none.
   Future<Result<pb::RoomRecord>> read_room_record(RoomId room_id);
   Future<Result<store::QuorumState>> correct_state(store::QuorumState current, TakeListing listing,

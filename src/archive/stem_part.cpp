@@ -47,10 +47,9 @@ std::optional<uint32_t> consume_number(std::string_view& text, char delimiter) {
 
 }  // namespace
 
-std::string encode_stem_part(const pb::StemPage& frames) {
-  const std::vector<store::StemFrame> frame_list = store::list_stem_frames(frames);
+std::string encode_stem_part(std::span<const store::StemFrame> frames) {
   protocol::FrameRanges ranges;
-  for (const store::StemFrame& frame : frame_list)
+  for (const store::StemFrame& frame : frames)
     protocol::append_position(ranges, frame.stamp.segment, frame.stamp.frame_index);
   std::string comment(kPositionsComment);
   for (const pb::FrameRange& range : ranges) {
@@ -58,8 +57,8 @@ std::string encode_stem_part(const pb::StemPage& frames) {
         fmt::format("{}:{}+{};", range.segment(), range.first_frame_index(), range.frame_count());
   }
   exporting::OggOpusStream stream(kPartPreSkipSamples,
-                                  frame_list.size() * kFrameSamples - kPartPreSkipSamples, comment);
-  for (const store::StemFrame& frame : frame_list) stream.append_packet(frame.payload);
+                                  frames.size() * kFrameSamples - kPartPreSkipSamples, comment);
+  for (const store::StemFrame& frame : frames) stream.append_packet(frame.payload);
   return stream.take_pages();
 }
 

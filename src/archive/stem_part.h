@@ -2,6 +2,7 @@
 
 #include <functional>
 #include <optional>
+#include <span>
 
 #include "store/client/stem_page.h"
 #include "store/replica/block_reader.h"
@@ -12,7 +13,7 @@ namespace cuckoo::archive {
 inline constexpr int kMaxPartFrames = 15'000;
 
 /// Returns an Ogg Opus file with one packet per frame of `frames`, which must not be empty.
-std::string encode_stem_part(const pb::StemPage& frames);
+std::string encode_stem_part(std::span<const store::StemFrame> frames);
 /// Returns nothing if `file` is not from encode_stem_part().
 std::optional<pb::StemPage> parse_stem_part(std::string_view file);
 

@@ -5,12 +5,24 @@
 #include "archive/annotation_files.h"
 #include "archive/state_checker.h"
 #include "store/client/blob_format.h"
+#include "store/client/concurrency.h"
 #include "store/client/take_reads.h"
 
 namespace cuckoo::archive {
 namespace {
 
 using store::QuorumState;
+
+/// Each holds up to one part in memory.
+constexpr size_t kMaxStemsPerPass = 8;
+
+void append_stem_page(pb::StemPage& frames, pb::StemPage page) {
+  if (frames.segments().empty()) return frames.Swap(&page);
+  frames.mutable_segments()->MergeFrom(page.segments());
+  frames.mutable_frame_indexes()->MergeFrom(page.frame_indexes());
+  frames.mutable_payload_sizes()->MergeFrom(page.payload_sizes());
+  frames.mutable_payloads()->append(page.payloads());
+}
 
 std::set<IndexEntry> list_index_entries(const pb::TakeState& state) {
   if (!store::is_readable(state)) return {};
@@ -71,26 +83,53 @@ Future<Result<std::vector<uint32_t>>> TakeMover::list_revisions(QuorumState curr
   co_return std::vector(response->revisions().begin(), response->revisions().end());
 }
 
+Future<Status> TakeMover::copy_stems(QuorumState current, uint32_t number, TakeListing& listing,
+                                     std::span<pb::ArchivedMember*> members) {
+  pb::ReadStemsRequest request;
+  request.set_revision(number);
+  for (const pb::ArchivedMember* member : members)
+    request.add_member_ids(member->stem().member_id());
+  std::vector<pb::StemPage> unwritten_frames(members.size());
+  while (true) {
+    auto page = co_await catalog_.read_from_replica<pb::ReadStemsResponse>(current, request);
+    if (!page) co_return page.error();
+    if (page->stems_size() != std::ssize(members))
+      co_return Error{ErrorCode::kInternal, "a store returned the wrong number of stems"};
+    const auto write_stem = [&](size_t index) {
+      append_stem_page(unwritten_frames[index], std::move(*page->mutable_stems(index)));
+      return writer_.write_parts(listing, *members[index], unwritten_frames[index],
+                                 !page->has_more());
+    };
+    const Status status =
+        co_await store::run_concurrently(members.size(), kObjectConcurrency, write_stem);
+    if (!status || !page->has_more()) co_return status;
+    request.set_first_segment(page->next_segment());
+    request.set_first_block_index(page->next_block_index());
+  }
+}
+
 Future<Status> TakeMover::copy_revision(QuorumState current, pb::Manifest manifest,
                                         TakeListing& listing,
                                         std::map<std::string, pb::ArchivedMember>& stems) {
   const uint32_t number = manifest.revision();
   erase_members(manifest, listing.erased_member_ids);
   Revision revision = split_manifest(std::move(manifest), current.state);
-  for (pb::ArchivedMember& member : revision.members) {
-    const MemberId member_id = member.stem().member_id();
-    const std::string stem_key = member.stem().sha256() + std::to_string(member_id);
-    const ArchiveWriter::FrameSource read_frames = [&](Stamp stamp) {
-      return catalog_.read_from_replica<pb::StemPage>(
-          current, store::make_stem_request(member_id, stamp, store::kMaxFramesPerPage, number));
-    };
-    if (!stems.contains(stem_key) && member.stem().frame_count() != 0) {
-      const auto stem = co_await writer_.write_stem(listing, member_id, read_frames);
-      if (!stem) co_return stem.error();
-      stems[stem_key] = *stem;
-    }
-    *member.mutable_parts() = stems[stem_key].parts();
+  const auto get_stem_key = [](const pb::ArchivedMember& member) {
+    return member.stem().sha256() + std::to_string(member.stem().member_id());
+  };
+  std::vector<pb::ArchivedMember*> new_stems;
+  for (const pb::ArchivedMember& member : revision.members) {
+    const auto [entry, is_new] = stems.try_emplace(get_stem_key(member), member);
+    if (is_new && member.stem().frame_count() != 0) new_stems.push_back(&entry->second);
   }
+  for (size_t index = 0; index < new_stems.size(); index += kMaxStemsPerPass) {
+    const auto members =
+        std::span(new_stems).subspan(index, std::min(kMaxStemsPerPass, new_stems.size() - index));
+    const Status status = co_await copy_stems(current, number, listing, members);
+    if (!status) co_return status;
+  }
+  for (pb::ArchivedMember& member : revision.members)
+    *member.mutable_parts() = stems[get_stem_key(member)].parts();
   const Status status = co_await writer_.write_revision(listing, std::move(revision));
   if (status) ++copied_revision_count_;
   co_return status;

@@ -37,6 +37,9 @@ class TakeMover {
   /// empty one if the take has changed meanwhile.
   Future<Result<pb::ArchiveProgress>> copy_revisions(store::QuorumState current,
                                                      TakeListing listing);
+  /// Adds their parts to `members`.
+  Future<Status> copy_stems(store::QuorumState current, uint32_t number, TakeListing& listing,
+                            std::span<pb::ArchivedMember*> members);
   /// `stems` has the parts of the stems that are copied already, by hash and member. Fails with
   /// kConflict if the bucket has that revision.
   Future<Status> copy_revision(store::QuorumState current, pb::Manifest manifest,

@@ -140,14 +140,21 @@ TakeId ArchiveCluster::record_take(uint32_t frame_count, bool is_complete,
         simulation.world.run_until([&] { return saved_frames.contains(last_frame); }, 10min));
   }
   pb::TakeDescription description = store::make_description(*take_id, frame_count + 100);
+  // As in a mixer's description, ticks count from the room's creation.
+  pb::RoomRecord record;
+  simulator::KeySpace& key_space = simulation.etcd.get_key_space();
+  const std::string room_key = cluster::get_room_key(take_id->room_id);
+  record.ParseFromString(key_space.get_entry(room_key).value);
+  const int64_t origin_unix_ms = record.clock_origin_unix_ms();
+  const int64_t room_age_ms = to_unix_ms(get_mixer_wall_time()) - origin_unix_ms;
+  for (pb::Segment& segment : *description.mutable_segments()) {
+    if (origin_unix_ms != 0)
+      segment.set_start_tick(segment.start_tick() + room_age_ms * 1ms / kFrameDuration);
+  }
   description.mutable_song()->set_id("song \"é\"");
   for (pb::Participant& participant : *description.mutable_participants())
     participant.set_is_complete(is_complete);
   wait_for(start_seal(description));
-  simulator::KeySpace& key_space = simulation.etcd.get_key_space();
-  const std::string room_key = cluster::get_room_key(take_id->room_id);
-  pb::RoomRecord record;
-  record.ParseFromString(key_space.get_entry(room_key).value);
   record.clear_open_takes();
   CUCKOO_CHECK(key_space.commit({.puts = {{room_key, record.SerializeAsString()}}}));
   return *take_id;

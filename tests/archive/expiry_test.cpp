@@ -108,6 +108,7 @@ TEST(ArchiveExpiry, LeavesRecentTakesReadableWithoutTheBucket) {
   const auto list_takes = [&](TakeId take_id) {
     return cluster.wait_for(cluster.get_client().list_room_takes(take_id.room_id, "", 9));
   };
+  cluster.close_room(recent_id.room_id);
   EXPECT_TRUE(cluster.verify_take(recent_id));
   EXPECT_EQ(list_takes(recent_id)->manifests.size(), 1);
   EXPECT_TRUE(list_takes(expired_id).has_error(ErrorCode::kUnavailable));

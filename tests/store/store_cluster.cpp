@@ -138,7 +138,7 @@ void StoreCluster::register_take(TakeId take_id) {
   record.ParseFromString(
       simulation.etcd.get_key_space().get_entry(cluster::get_room_key(take_id.room_id)).value);
   if (record.clock_origin_unix_ms() == 0)
-    record.set_clock_origin_unix_ms(to_unix_ms(caller_nodes_.front().process.get_wall_time()));
+    record.set_clock_origin_unix_ms(to_unix_ms(get_mixer_wall_time()));
   record.clear_open_takes();
   record.add_open_takes()->set_number(take_id.number);
   CUCKOO_CHECK(simulation.etcd.get_key_space().commit(

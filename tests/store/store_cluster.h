@@ -66,6 +66,7 @@ class StoreCluster {
   std::unique_ptr<StoreClient> exchange_client(std::unique_ptr<StoreClient> client) {
     return std::exchange(client_, std::move(client));
   }
+  WallTime get_mixer_wall_time() { return caller_nodes_.front().process.get_wall_time(); }
   Random& get_random() { return simulation.world.get_random(); }
   void run_for(Duration duration) { simulation.world.run_for(duration); }
   template <typename T>

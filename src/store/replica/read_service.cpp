@@ -12,6 +12,8 @@ namespace {
 
 /// Each attempt repairs the manifest or one block of the page.
 constexpr int kReadAttemptCount = 64;
+/// A ReadStemsResponse starts no further block after this many bytes of chunks.
+constexpr size_t kStemsResponseBytes = 2 << 20;
 
 /// Returns the first stamp from `stamp` on at which the stem can have a frame.
 std::optional<Stamp> find_next_frame(const pb::Stem& stem, Stamp stamp) {
@@ -50,6 +52,36 @@ BlobKeys fill_stem_page(DiskReader& reader, const pb::ReadStemRequest& request,
   return {};
 }
 
+/// Returns the chunks that must be repaired before `response` is valid.
+BlobKeys fill_stem_pages(DiskReader& reader, const pb::ReadStemsRequest& request,
+                         const SealedTake& sealed, pb::ReadStemsResponse& response) {
+  const auto& member_ids = request.member_ids();
+  while (response.stems_size() < member_ids.size()) response.add_stems();
+  const BlobKey first_key{request.first_segment(), request.first_block_index()};
+  size_t byte_count = 0;
+  for (const BlobKeys& keys : split_into_blocks(BlobKeys(
+           std::ranges::lower_bound(sealed.chunk_keys, first_key), sealed.chunk_keys.end()))) {
+    const uint32_t segment = keys.front().segment;
+    if (byte_count >= kStemsResponseBytes) {
+      response.set_has_more(true);
+      response.set_next_segment(segment);
+      response.set_next_block_index(keys.front().block_index);
+      break;
+    }
+    const Block block =
+        read_block(reader, to_take_id(request.state().take()), keys, sealed.late_chunks);
+    if (!block.missing_keys.empty()) return block.missing_keys;
+    byte_count += block.bytes->size();
+    for (int index = 0; index < member_ids.size(); ++index) {
+      pb::StemPage& page = *response.mutable_stems(index);
+      for (const ChunkFrame& frame :
+           std::ranges::equal_range(block.frames, member_ids[index], {}, &ChunkFrame::member_id))
+        append_stem_frame(page, {{segment, frame.frame_index}, frame.payload});
+    }
+  }
+  return {};
+}
+
 }  // namespace
 
 ReadService::ReadService(Replica& replica, BlobCopier& copier, ChangeFeed& change_feed)
@@ -59,6 +91,7 @@ ReadService::ReadService(Replica& replica, BlobCopier& copier, ChangeFeed& chang
   replica.add_handler(*this, &ReadService::list_finished_takes);
   replica.add_handler(*this, &ReadService::read_manifest);
   replica.add_handler(*this, &ReadService::read_stem);
+  replica.add_handler(*this, &ReadService::read_stems);
   replica.add_handler(*this, &ReadService::list_revisions);
 }
 
@@ -208,6 +241,21 @@ Future<Result<pb::StemPage>> ReadService::read_stem(pb::ReadStemRequest request)
   if (!status) co_return status.error();
   if (page) co_return std::move(*page);
   co_return make_no_stem_error(take_id, request.member_id());
+}
+
+Future<Result<pb::ReadStemsResponse>> ReadService::read_stems(pb::ReadStemsRequest request) {
+  pb::ReadStemsResponse response;
+  Status outcome;
+  const auto fill_pages = [&](DiskReader& reader, SealedTake& sealed) {
+    response.Clear();
+    for (const MemberId member_id : request.member_ids()) {
+      if (std::ranges::count(sealed.manifest.stems(), member_id, &pb::Stem::member_id) == 0)
+        outcome = make_no_stem_error(to_take_id(request.state().take()), member_id);
+    }
+    return outcome ? fill_stem_pages(reader, request, sealed, response) : BlobKeys();
+  };
+  const Status status = co_await read_with_repair(request.state(), request.revision(), fill_pages);
+  co_return make_response(status ? outcome : status, std::move(response));
 }
 
 }  // namespace cuckoo::store

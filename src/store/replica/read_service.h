@@ -16,6 +16,7 @@ class ReadService {
   Future<Result<pb::ListTakesResponse>> list_finished_takes(pb::ListTakesRequest request);
   Future<Result<pb::Manifest>> read_manifest(pb::ReadManifestRequest request);
   Future<Result<pb::StemPage>> read_stem(pb::ReadStemRequest request);
+  Future<Result<pb::ReadStemsResponse>> read_stems(pb::ReadStemsRequest request);
   Future<Result<pb::ListRevisionsResponse>> list_revisions(pb::ListRevisionsRequest request);
 
   /// Runs `job` on the revision's manifest until it returns no missing chunks.
