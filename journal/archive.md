@@ -19,7 +19,7 @@ Only the chosen one was built. The others were rejected on paper, for these reas
 
 **What stays on the stores.** A marker that is a tombstone with one more flag. Repair, scrubbing, hand-off and the digests already treat a tombstone
 correctly. Forgetting the marker would make the index flat, but an old disk could then bring back an open take, which the stores would seal
-as another revision 1. That needs a rule of its own, and was left out: the index still grows by one state per take, without its users and blobs.
+as another revision 1. That needs a rule of its own, and was added later: see [archive-old-disks.md](archive-old-disks.md).
 
 **Late uploads.** An incomplete take stays on the stores until uploads have ended, so they never wait for the bucket. A complete take can still
 get one, and so can any take of a restored cluster. The coordinator then writes the next revision with `If-None-Match: *`, using the seal's own hashing and completeness code.
@@ -68,6 +68,4 @@ Every take has four singers. The CPU times include the nodes' idle work.
 | Bytes in the bucket | 2,861 | 7,758,618, for 7,680,000 of packets |
 | Requests (simulated) | 10 PUT, 10 GET, 3 LIST | 14 PUT, 14 GET, 3 LIST |
 
-**Both goals are unproven or missed.** 400 takes a second without audio would take 4 cores of coordinators and 6 of stores (extrapolated), and at least five coordinators, because each moves 32 takes at a time.
-With audio, the archive costs 5.0 us per frame, which is 23% of the 21.9 us that a singer's frame costs without it; the goal is 10%. From the code: a store reads every chunk once per singer, and the
-coordinator hashes the audio four times, twice for the name of the file and once each for the request's signature and the stem. The effect of a backlog's moves on the latency of saves was not measured.
+With audio, that was 5.0 us per frame, which is 23% of the 21.9 us that a singer's frame costs without it; the goal is 10%. [archive-cost.md](archive-cost.md) has the later work.

@@ -25,10 +25,11 @@ Future<Result<std::string>> ArchiveWriter::write_member_file(TakeListing& listin
                                                              MemberId member_id,
                                                              std::string content,
                                                              std::string extension) {
-  const std::string file = make_member_file(member_id, content, extension);
+  const std::string sha256 = objects::hash_content(content);
+  const std::string file = make_member_file(member_id, sha256, extension);
   if (listing.files.contains(file)) co_return file;
-  const Status status =
-      co_await bucket_.put_object(make_take_prefix(listing.take_id) + file, std::move(content));
+  const Status status = co_await bucket_.put_object(make_take_prefix(listing.take_id) + file,
+                                                    std::move(content), sha256);
   if (!status) co_return status.error();
   listing.add_file(file);
   co_return file;

@@ -6,8 +6,8 @@
 #include <boost/algorithm/hex.hpp>
 
 #include "base/check.h"
+#include "objects/object_store.h"
 #include "protocol/api/target.h"
-#include "protocol/crypto.h"
 #include "store/client/blob_format.h"
 #include "store/client/take_state.h"
 
@@ -18,10 +18,6 @@ constexpr size_t kSortKeyBytes = sizeof(int64_t) + store::kEncodedTakeIdBytes;
 /// These digits of a sort key change every 17 minutes, which bounds the size of a directory.
 constexpr size_t kTimeDirectoryDigits = 11;
 
-std::string hash_content(std::string_view content) {
-  return format_hex(as_string_view(protocol::compute_sha256(as_byte_span(content))));
-}
-
 /// Returns the number in `text` between `prefix` and `delimiter`, or the end.
 std::optional<uint32_t> parse_field(std::string_view text, std::string_view prefix,
                                     char delimiter) {
@@ -31,7 +27,7 @@ std::optional<uint32_t> parse_field(std::string_view text, std::string_view pref
 }
 
 std::string make_document_header(std::string_view content) {
-  return fmt::format(R"({{"sha256":"{}","content":)", hash_content(content));
+  return fmt::format(R"({{"sha256":"{}","content":)", objects::hash_content(content));
 }
 
 }  // namespace
@@ -75,13 +71,13 @@ std::string make_annotations_file(uint32_t number) {
   return fmt::format("annotations-{:010}.json", number);
 }
 
-std::string make_member_file(MemberId member_id, std::string_view content,
+std::string make_member_file(MemberId member_id, std::string_view sha256,
                              std::string_view extension) {
-  return fmt::format("member-{}-{}.{}", member_id, hash_content(content), extension);
+  return fmt::format("member-{}-{}.{}", member_id, sha256, extension);
 }
 
 bool matches_member_file(const std::string& file, std::string_view content) {
-  return file.find("-" + hash_content(content) + ".") != std::string::npos;
+  return file.find("-" + objects::hash_content(content) + ".") != std::string::npos;
 }
 
 std::optional<MemberId> parse_member_file(std::string_view file) {

@@ -29,8 +29,8 @@ inline const std::string kTombstoneFile = "tombstone";
 std::string make_erasure_file(MemberId member_id);
 std::string make_revision_file(uint32_t revision);
 std::string make_annotations_file(uint32_t number);
-/// The name includes the SHA-256 of `content`.
-std::string make_member_file(MemberId member_id, std::string_view content,
+/// `sha256` is objects::hash_content() of the file.
+std::string make_member_file(MemberId member_id, std::string_view sha256,
                              std::string_view extension);
 bool matches_member_file(const std::string& file, std::string_view content);
 /// Returns nothing unless `file` is from make_member_file().

@@ -2,11 +2,25 @@
 
 #include <fmt/format.h>
 
-#include <algorithm>
+#include <openssl/evp.h>
 
+#include <algorithm>
+#include <array>
+#include <boost/algorithm/hex.hpp>
+
+#include "base/check.h"
 #include "base/text.h"
 
 namespace cuckoo::objects {
+
+std::string hash_content(std::string_view content) {
+  // Twice as fast on large inputs as protocol::compute_sha256(), whose library clients link.
+  static EVP_MD* const kAlgorithm = EVP_MD_fetch(nullptr, "SHA256", nullptr);
+  std::array<uint8_t, 32> digest{};
+  CUCKOO_CHECK(
+      EVP_Digest(content.data(), content.size(), digest.data(), nullptr, kAlgorithm, nullptr) == 1);
+  return boost::algorithm::hex_lower(std::string(digest.begin(), digest.end()));
+}
 
 Status check_key(std::string_view key) {
   constexpr std::string_view kCharacters =
@@ -34,19 +48,23 @@ Error make_range_error(std::string_view key) {
   return {ErrorCode::kInvalidArgument, fmt::format("the range has no byte of object {}", key)};
 }
 
-Future<Status> ObjectStore::send_write(Request::Kind kind, std::string key, std::string content) {
+Future<Status> ObjectStore::send_write(Request::Kind kind, std::string key, std::string content,
+                                       std::string sha256) {
   if (Status status = check_key(key); !status) co_return status;
   if (content.size() > kMaxObjectBytes) {
     co_return Error{ErrorCode::kInvalidArgument,
                     fmt::format("object {} exceeds {} bytes", key, kMaxObjectBytes)};
   }
-  Request request{.kind = kind, .key = std::move(key), .content = std::move(content)};
+  Request request{.kind = kind,
+                  .key = std::move(key),
+                  .content = std::move(content),
+                  .sha256 = std::move(sha256)};
   const Result<Response> response = co_await send_request(std::move(request));
   co_return response ? Status() : response.error();
 }
 
-Future<Status> ObjectStore::put_object(std::string key, std::string content) {
-  return send_write(Request::Kind::kPut, std::move(key), std::move(content));
+Future<Status> ObjectStore::put_object(std::string key, std::string content, std::string sha256) {
+  return send_write(Request::Kind::kPut, std::move(key), std::move(content), std::move(sha256));
 }
 
 Future<Status> ObjectStore::put_object_if_absent(std::string key, std::string content) {

@@ -34,8 +34,8 @@ class ObjectStore {
  public:
   virtual ~ObjectStore() = default;
 
-  /// Creates or replaces an object.
-  Future<Status> put_object(std::string key, std::string content);
+  /// Creates or replaces an object. A caller that has hash_content(content) passes it as `sha256`.
+  Future<Status> put_object(std::string key, std::string content, std::string sha256 = "");
   /// Fails with kConflict if `key` exists.
   Future<Status> put_object_if_absent(std::string key, std::string content);
   /// Fails with kNotFound if `key` does not exist, and never because the bucket does not. A `range`
@@ -56,6 +56,8 @@ class ObjectStore {
     /// The prefix, for kList.
     std::string key;
     std::string content;
+    /// Empty, or hash_content(content).
+    std::string sha256;
     std::optional<ObjectRange> range;
     std::string after_key;
     size_t limit = 0;
@@ -67,8 +69,12 @@ class ObjectStore {
   virtual Future<Result<Response>> send_request(Request request) = 0;
 
  private:
-  Future<Status> send_write(Request::Kind kind, std::string key, std::string content);
+  Future<Status> send_write(Request::Kind kind, std::string key, std::string content,
+                            std::string sha256 = "");
 };
+
+/// Returns the SHA-256 in lowercase hexadecimal digits.
+std::string hash_content(std::string_view content);
 
 /// A key has at most 512 bytes, in components that '/' separates. A component has 1 to 200 ASCII
 /// letters, digits, '-', '_' and '.', and does not start with '.'.

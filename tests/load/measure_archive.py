@@ -21,7 +21,7 @@ from support.polling import wait_until
 from support.sandbox import Sandbox
 
 SINGER_COUNT = 4
-QUIET_PERIOD_S = 8
+QUIET_PERIOD_S = 10
 STORE_IDS = ["store-0", "store-1", "store-2"]
 SAVED_NAMES = ["secrets", "etcd-0", *STORE_IDS]
 WORKLOAD = """name = "archive"

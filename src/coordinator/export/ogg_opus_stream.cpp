@@ -53,8 +53,8 @@ void OggOpusStream::submit_packet(std::string_view bytes, bool ends_page) {
   constexpr int kMaxPageBytes = 255 * 255;
   ogg_page page{};
   while (ends_page && ogg_stream_flush_fill(&state_, &page, kMaxPageBytes) != 0) {
-    pages_.append(page.header, page.header + page.header_len);
-    pages_.append(page.body, page.body + page.body_len);
+    pages_ += as_string_view(ByteSpan(page.header, page.header_len));
+    pages_ += as_string_view(ByteSpan(page.body, page.body_len));
   }
 }
 

@@ -24,6 +24,8 @@ class OggOpusStream {
 
   /// Drops the headers, and continues as if `page_count` pages of packets had been taken.
   void skip_pages(uint32_t page_count);
+  /// Allocates once for this many further bytes of pages.
+  void reserve_bytes(size_t byte_count) { pages_.reserve(pages_.size() + byte_count); }
   void append_packet(std::string_view packet);
 
   /// Returns the pages completed since the previous call.

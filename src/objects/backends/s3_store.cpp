@@ -3,18 +3,19 @@
 #include <curl/curl.h>
 #include <fmt/format.h>
 
+#include <charconv>
 #include <pugixml.hpp>
 #include <regex>
 
 #include "base/check.h"
 #include "base/text.h"
 #include "objects/backends/threaded_store.h"
-#include "protocol/crypto.h"
 
 namespace cuckoo::objects {
 namespace {
 
 constexpr size_t kS3ThreadCount = 32;
+constexpr long kTransferBufferBytes = 120 << 10;
 constexpr Duration kS3ConnectTimeout = 3s;
 
 struct HttpRequest {
@@ -22,6 +23,8 @@ struct HttpRequest {
   /// After the bucket's URL. libcurl signs the query as it is, so its names must be sorted.
   std::string target;
   std::string_view body;
+  /// Empty, or hash_content(body).
+  std::string_view body_sha256;
   std::vector<std::string> headers;
 };
 
@@ -46,6 +49,16 @@ std::string escape_query_value(const std::string& key) {
 size_t append_response_body(char* bytes, size_t /*size*/, size_t count, std::string* body) {
   if (body->size() + count > kMaxObjectBytes) return 0;
   body->append(bytes, count);
+  return count;
+}
+
+size_t reserve_response_body(char* bytes, size_t /*size*/, size_t count, std::string* body) {
+  constexpr std::string_view kName = "Content-Length: ";
+  constexpr size_t kMaxReservedBytes = 16 << 20;
+  size_t byte_count = 0;
+  if (std::string_view(bytes, count).starts_with(kName))
+    std::from_chars(bytes + kName.size(), bytes + count, byte_count);
+  body->reserve(std::min(byte_count, kMaxReservedBytes));
   return count;
 }
 
@@ -85,6 +98,7 @@ class S3Call {
       case Request::Kind::kPut:
         http.method = "PUT";
         http.body = request.content;
+        http.body_sha256 = request.sha256;
         break;
       case Request::Kind::kDelete:
         http.method = "DELETE";
@@ -118,14 +132,16 @@ class S3Call {
     };
     // The server refuses a body that does not have this hash.
     const std::string hash_header =
-        fmt::format("x-amz-content-sha256: {:02x}",
-                    fmt::join(protocol::compute_sha256(as_byte_span(request.body)), ""));
+        "x-amz-content-sha256: " + (request.body_sha256.empty() ? hash_content(request.body)
+                                                                : std::string(request.body_sha256));
     const std::unique_ptr<curl_slist, decltype(&curl_slist_free_all)> headers(
         curl_slist_append(nullptr, hash_header.c_str()), curl_slist_free_all);
     for (const std::string& header : request.headers)
       curl_slist_append(headers.get(), header.c_str());
     if (std::string_view(request.method) == "PUT") {
       curl_slist_append(headers.get(), "Content-Type: application/octet-stream");
+      // Saves the round trip of "Expect: 100-continue".
+      curl_slist_append(headers.get(), "Expect:");
       set_option(CURLOPT_POSTFIELDSIZE_LARGE, static_cast<curl_off_t>(request.body.size()));
       set_option(CURLOPT_POSTFIELDS, request.body.data());
     }
@@ -143,6 +159,10 @@ class S3Call {
     set_option(CURLOPT_NOPROGRESS, 0L);
     set_option(CURLOPT_XFERINFOFUNCTION, is_stop_requested);
     set_option(CURLOPT_XFERINFODATA, &stop_token_);
+    set_option(CURLOPT_BUFFERSIZE, kTransferBufferBytes);
+    set_option(CURLOPT_UPLOAD_BUFFERSIZE, kTransferBufferBytes);
+    set_option(CURLOPT_HEADERFUNCTION, reserve_response_body);
+    set_option(CURLOPT_HEADERDATA, &response.body);
     set_option(CURLOPT_WRITEFUNCTION, append_response_body);
     set_option(CURLOPT_WRITEDATA, &response.body);
     const CURLcode code = curl_easy_perform(handle.get());

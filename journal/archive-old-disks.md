@@ -1,0 +1,44 @@
+# The archive and old disks
+
+## Problem
+
+After a rollback of all three disks, the stores served an older revision than the bucket's, and an erasure of a take that was not yet copied was undone.
+Ten cases in `tests/archive/rollback_test.cpp` failed, and showed more of the kind: a room's list omitted archived takes, a take that was open on the old disks was
+sealed as another revision 1, and two revisions 2 then blocked the move for good. Markers could not be removed for the same reason: without one, a single old disk is a rollback of all three.
+
+The random test had been loosened to accept frames that stayed on a store. That hid a real gap. A chunk outside the last seal's quorum was kept for ever and made no revision,
+although the design says that a seal never discards. The test also never erased the user who uploaded.
+
+## Rules
+
+1. **The bucket outranks the stores.** A take of which it has a revision that they lack, or another one under the same number, has moved.
+2. **A store drops only the chunks that a marker lists, and an archiver merges the others into the bucket.** So rule 1 loses nothing: its marker lists none.
+3. **An erasure succeeds only once the bucket has every removal of the stores**, and a second round finds no take.
+4. **Each group records the end of its newest expired take.** A read of a take that started before that time needs the bucket. This compares the take's own times, so a wrong clock only expires a state early.
+
+## Options
+
+These were rejected on paper.
+
+| For | Option | Against |
+|---|---|---|
+| 1 | List the bucket for every read | Every read would fail in an outage, and pay a request |
+| 2 | A flag for a superseded take, and a merge of whole stems | A second path beside that of late chunks |
+| 3 | Write a tombstone for each take that the erasure finds | After a failed erasure or deletion, the stores no longer list the take, so the repetition finds nothing |
+| 3 | One record per user, with a time | Keeps the user's hash for good, and a wrong clock erases later takes. It would also cover a newer disk that returns after an erasure on rolled-back ones, which remains open |
+| 4 | The time in the disk's identity, spread by polls | New code for rebuilds and moves. As the state of an unused take id, it travels like any other |
+
+## Wrong guesses
+
+- A room's list first trusted the stores only while the room had a record in etcd. The whole-system simulator failed 11 of 300 seeds: closed rooms could not be listed in an outage. A take's first tick gives the room's start without etcd.
+- The model showed that one round of an erasure misses a rollback between its steps, and that a check after it misses a take that has moved meanwhile.
+  Writing it showed that an archiver, paused across a rollback, compared only the number of the final revision.
+- An old disk can return a state whose chunks no replica has any more. Reads gave `data_loss` although the bucket had the take (seed 710).
+- Each replica expires states by its own timer, so comparisons would copy them back and forth. They skip expired ones.
+- The tests' reader was meant to archive nothing, but took all groups while no coordinator ran. That made the first test of the erasure pass.
+
+## Evidence
+
+Spin finds no error in seven configurations of up to 1.1 million states, and finds all 19 planted faults, in about 40 s of CPU.
+
+@@SEEDS@@
