@@ -9,9 +9,10 @@ namespace {
 constexpr Duration kQueueInterval = 1s;
 constexpr Duration kIncompleteQueueInterval = 1min;
 constexpr Duration kLateChunkQueueInterval = 5s;
-constexpr size_t kArchiveConcurrency = 32;
+/// A move waits for about six syncs. This leaves half of one store's concurrent seals to mixers.
+constexpr size_t kArchiveConcurrency = 128;
 /// Leaves a quarter of the S3 back end's threads to readers.
-constexpr size_t kMaxArchiverRequests = 24;
+constexpr size_t kMaxArchiverRequests = 96;
 constexpr Duration kMaxRetryDelay = 10min;
 constexpr Duration kSweepInterval = 1min;
 /// By then, a write that was sent before a removal has arrived or is lost.

@@ -125,7 +125,9 @@ Future<Status> TakeMover::copy_revision(QuorumState current, pb::Manifest manife
   for (size_t index = 0; index < new_stems.size(); index += kMaxStemsPerPass) {
     const auto members =
         std::span(new_stems).subspan(index, std::min(kMaxStemsPerPass, new_stems.size() - index));
+    co_await audio_permits_.acquire_permit();
     const Status status = co_await copy_stems(current, number, listing, members);
+    audio_permits_.release_permit();
     if (!status) co_return status;
   }
   for (pb::ArchivedMember& member : revision.members)
@@ -271,7 +273,10 @@ Future<Result<std::vector<pb::Manifest>>> TakeMover::read_manifests(QuorumState 
 Future<Status> TakeMover::verify_copy(pb::TakeState state, std::vector<pb::Manifest> manifests,
                                       TakeListing listing) {
   listing.erased_member_ids.merge(list_removals(state).erased_member_ids);
+  const bool has_audio = std::ranges::any_of(manifests.back().stems(), &pb::Stem::frame_count);
+  if (has_audio) co_await audio_permits_.acquire_permit();
   auto archived_manifests = co_await reader_.verify_take(listing);
+  if (has_audio) audio_permits_.release_permit();
   if (!archived_manifests) co_return archived_manifests.error();
   for (const pb::Manifest& manifest : manifests) {
     const uint32_t number = manifest.revision();

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "archive/archive_writer.h"
+#include "base/semaphore.h"
 #include "store/client/take_catalog.h"
 
 namespace cuckoo::archive {
@@ -16,7 +17,8 @@ class TakeMover {
         bucket_(bucket),
         reader_(bucket),
         writer_(catalog.get_environment().scheduler, bucket),
-        is_durable_(is_durable) {}
+        is_durable_(is_durable),
+        audio_permits_(catalog.get_environment().scheduler, kMaxAudioTransfers) {}
 
   /// Gives the archive the revisions and removals that it lacks, and records that on the stores.
   /// Returns the take's state.
@@ -32,6 +34,9 @@ class TakeMover {
   [[nodiscard]] uint64_t get_copied_revision_count() const { return copied_revision_count_; }
 
  private:
+  /// Bounds the audio in memory, and the reads that compete with saves.
+  static constexpr size_t kMaxAudioTransfers = 16;
+
   Future<Result<std::vector<uint32_t>>> list_revisions(store::QuorumState current);
   /// Copies what `listing` lacks. Returns the progress that the newest revision stands for, or an
   /// empty one if the take has changed meanwhile.
@@ -65,6 +70,7 @@ class TakeMover {
   ArchiveReader reader_;
   ArchiveWriter writer_;
   const bool is_durable_;
+  Semaphore audio_permits_;
   uint64_t copied_revision_count_ = 0;
 };
 

@@ -56,6 +56,28 @@ TEST(ArchiveMove, TakesTheDocumentedNumberOfRequests) {
   EXPECT_EQ(cluster.bucket.request_counts, expected);
 }
 
+TEST(SlowArchiveMove, TwoCoordinatorsMove400TakesASecond) {
+  constexpr size_t kTakeCount = 2000;
+  ArchiveCluster cluster;
+  for (size_t count = 0; count < kTakeCount; ++count) cluster.record_take(0);
+  // A request takes 10 ms on average, and a write to a store waits for its next commit.
+  cluster.bucket.faults = {.delay_probability = 1, .max_delay = 20ms};
+  for (auto& store : cluster.stores) store.disk.set_sync_delay(25ms);
+  const auto count_moves = [&] {
+    return cluster.coordinators[0]->client->get_archive_status().moved_take_count +
+           cluster.coordinators[1]->client->get_archive_status().moved_take_count;
+  };
+  simulator::World& world = cluster.simulation.world;
+  cluster.start_coordinators();
+  // The first pass starts after a second.
+  cluster.run_for(1s);
+  const Time start_time = world.get_true_time();
+  ASSERT_TRUE(world.run_until([&] { return count_moves() >= kTakeCount; }, 1min));
+  const double rate = kTakeCount / to_seconds(world.get_true_time() - start_time);
+  RecordProperty("takes_per_second", static_cast<int>(rate));
+  EXPECT_GT(rate, 400);
+}
+
 TEST(ArchiveMove, LeavesNothingToRepairOrCompare) {
   ArchiveCluster cluster(1, {.scrub_interval = 2s});
   const std::vector<TakeId> take_ids{cluster.record_take(), cluster.record_take()};

@@ -208,7 +208,9 @@ class ArchiveFaultRun {
     ASSERT_TRUE(cluster_.wait_until_moved(take_ids, 5min));
     cluster_.run_for(65s);
     cluster_.advance_store_clocks(1000 * 24h);
-    cluster_.run_for(130s);
+    // What only an old disk has can wait for the next comparison, which is 10 minutes away.
+    for (int minute = 0; minute < 20 && !cluster_.list_stored_takes().empty(); ++minute)
+      cluster_.run_for(1min);
     for (Take& take : takes_) check_read(cluster_, take);
     std::erase_if(cluster_.saved_frames, [&](const auto& entry) {
       const Take& take = *std::ranges::find(takes_, entry.first.take_id, &Take::id);

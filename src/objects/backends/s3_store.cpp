@@ -14,7 +14,7 @@
 namespace cuckoo::objects {
 namespace {
 
-constexpr size_t kS3ThreadCount = 32;
+constexpr size_t kS3ThreadCount = 128;
 constexpr long kTransferBufferBytes = 120 << 10;
 constexpr Duration kS3ConnectTimeout = 3s;
 
@@ -140,8 +140,6 @@ class S3Call {
       curl_slist_append(headers.get(), header.c_str());
     if (std::string_view(request.method) == "PUT") {
       curl_slist_append(headers.get(), "Content-Type: application/octet-stream");
-      // Saves the round trip of "Expect: 100-continue".
-      curl_slist_append(headers.get(), "Expect:");
       set_option(CURLOPT_POSTFIELDSIZE_LARGE, static_cast<curl_off_t>(request.body.size()));
       set_option(CURLOPT_POSTFIELDS, request.body.data());
     }
