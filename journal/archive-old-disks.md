@@ -40,5 +40,3 @@ These were rejected on paper.
 ## Evidence
 
 Spin finds no error in seven configurations of up to 1.1 million states, and finds all 19 planted faults, in about 40 s of CPU.
-
-@@SEEDS@@

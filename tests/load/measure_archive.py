@@ -21,7 +21,9 @@ from support.polling import wait_until
 from support.sandbox import Sandbox
 
 SINGER_COUNT = 4
-QUIET_PERIOD_S = 10
+QUIET_PERIOD_S = 8
+# Stores erase the chunks of moved takes after 30 s.
+ERASURE_PERIOD_S = 36
 STORE_IDS = ["store-0", "store-1", "store-2"]
 SAVED_NAMES = ["secrets", "etcd-0", *STORE_IDS]
 WORKLOAD = """name = "archive"
@@ -98,14 +100,14 @@ def time_phase(cluster, minio, keep_s, metric, take_count):
     time.sleep(2)
     start_times, start_time = read_cpu_times(cluster, minio), time.monotonic()
     psutil.Process(minio.process.pid).resume()
-    wait_until(lambda: read_count() >= take_count, metric, 3600, interval_s=0.25)
+    wait_until(lambda: read_count() >= take_count, metric, 120, interval_s=0.25)
     rate = take_count / (time.monotonic() - start_time)
-    time.sleep(QUIET_PERIOD_S)
+    time.sleep(ERASURE_PERIOD_S if keep_s == 0 else QUIET_PERIOD_S)
     end_times, duration_s = read_cpu_times(cluster, minio), time.monotonic() - start_time
-    time.sleep(QUIET_PERIOD_S)
+    time.sleep(2 * QUIET_PERIOD_S)
     costs_ms = {
         name: 1000 / take_count * (end_times[name] - start_times[name] -
-                                   (later_time - end_times[name]) * duration_s / QUIET_PERIOD_S)
+                                   (later_time - end_times[name]) * duration_s / QUIET_PERIOD_S / 2)
         for name, later_time in read_cpu_times(cluster, minio).items()}
     print(f"{metric}: {rate:.1f} takes/s; CPU ms per take:",
           *(f"{name} {cost_ms:.2f}" for name, cost_ms in costs_ms.items()), flush=True)
