@@ -30,3 +30,5 @@ change the placements and clocks but not the members and faults. Seeds 1867, 200
 
 The three `SlowKnownGapTest.Miss9*` tests are expected failures for the drain (2.4 s, with all three of the room's mixers drained), the election (2.9 s), and a failover on a lossy uplink of 200 kbit/s (at 400, the longest gap was 340 ms).
 The single drains of seeds 20005524 and 40005517 now stay within the limit on gaps in 8 of 8 runs each; why was not traced.
+
+The failover on a lossy uplink of 200 kbit/s has since become rarer: 2 of 16 seeds exceed 300 ms instead of 10. The change that did this was not traced. Its test now pools 24 seeds.

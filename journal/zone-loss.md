@@ -57,3 +57,8 @@ They moved back only once the copies were complete, 64 groups at a time and to a
 | **Move them, and undo that when the store returns** | Chosen. The map names the displaced store, which still has most of the data. The status counts the groups that share a rack |
 
 A long outage still makes the other zones copy a third of all data.
+
+## On real processes
+
+Measured, one run each, on two shared CPUs. With 9 mixers of 20 seats and 6 stores, every check passed: the longest gap was 95 ms, all 193,031 frames were saved, no download failed, and
+one of 50 rooms was refused, 80 ms after the first loss. A room that lost all three mixers had a gap of 880 ms.
