@@ -144,8 +144,8 @@ TEST_F(ThreadedRenditionApiTest, AKeptFileIsServedWithoutAWorkerOnAnyCoordinator
   workers_.is_paused = false;
   EXPECT_EQ(get_metric(1, "rendered_files_total"), 0);
 
-  run_until([&] { return get_metric(1, "cached_file_bytes") > 0; });
-  for (int step = 0; step < 200; ++step) workers_.run_step(cluster_);
+  workers_.wait_until_idle(cluster_);
+  EXPECT_GT(get_metric(1, "cached_file_bytes"), 0);
   cluster_.run_for(63s);
   run_until(
       [&] { return get_metric(0, "cached_file_bytes") + get_metric(1, "cached_file_bytes") == 0; });
@@ -166,6 +166,25 @@ TEST_F(ThreadedRenditionApiTest, ADamagedKeptFileIsNeverServedAndIsReplaced) {
   cluster_.run_for(2min);
   bucket_.objects.erase(part_key);
   EXPECT_TRUE(get(0, "/rendition?format=wav").body == expected);
+}
+
+TEST_F(ThreadedRenditionApiTest, AFileOfKnownSizeIsServedWithoutTemporarySpace) {
+  bucket_.request_hook = [](const simulator::Bucket::Request& request) {
+    return request.kind == RequestKind::kPut ? Error{ErrorCode::kUnavailable, "full"} : Status();
+  };
+  const std::string expected = get(0, "/rendition?format=wav").body;
+  get_description(1);
+  const std::string temporary_directory = std::filesystem::temp_directory_path();
+  workers_.wait_until_idle(cluster_);
+  const double cached_bytes = get_metric(1, "cached_file_bytes");
+  setenv("TMPDIR", "/dev/null", 1);
+  for (int repeat = 0; repeat < 2; ++repeat) {
+    EXPECT_TRUE(get(1, "/rendition?format=wav").body == expected);
+    workers_.wait_until_idle(cluster_);
+  }
+  EXPECT_GT(get_metric(1, "rendered_chunks_total"), 4);
+  EXPECT_EQ(get_metric(1, "cached_file_bytes"), cached_bytes);
+  setenv("TMPDIR", temporary_directory.c_str(), 1);
 }
 
 TEST_F(ThreadedRenditionApiTest, AnEditMakesANewVersionAndRemovesTheKeptFiles) {
@@ -219,7 +238,7 @@ TEST_F(ThreadedRenditionApiTest, ARenderingThatEndsAfterAnErasureWritesNothing) 
   workers_.is_paused = true;
   EXPECT_EQ(wait_for(send_request(1, "DELETE", "/v1/users/user-1")).status, 200);
   workers_.is_paused = false;
-  for (int step = 0; step < 3000; ++step) workers_.run_step(cluster_);
+  workers_.wait_until_idle(cluster_);
   EXPECT_EQ(bucket_.request_counts[RequestKind::kPut], 0);
 }
 

@@ -63,8 +63,9 @@ TEST_F(RevisionDownloadTest, AnotherVersionOfLibopusChangesTheEtag) {
   add_packet(0, "packet");
   cluster_.wait_for(cluster_.start_seal(store::make_description(kTakeId, 10)));
   const std::string etag = download_stem("").first;
-  libopus_version = "libopus 1.5.2";
+  const char* former_version = std::exchange(libopus_version, "libopus 1.5.2");
   EXPECT_NE(download_stem("").first, etag);
+  libopus_version = former_version;
 }
 
 TEST_F(RevisionDownloadTest, PreconditionsAreEvaluatedBeforeTheRange) {

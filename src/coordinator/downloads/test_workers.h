@@ -49,6 +49,14 @@ class TestWorkers {
     return future.take_value();
   }
 
+  /// Returns after a virtual second without a task.
+  void wait_until_idle(store::StoreCluster& cluster) {
+    for (int idle_steps = 0; idle_steps < 1000;) {
+      run_step(cluster);
+      idle_steps = threads_.empty() ? idle_steps + 1 : 0;
+    }
+  }
+
   /// Holds the tasks that have not started.
   std::atomic<bool> is_paused = false;
 
