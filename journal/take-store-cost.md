@@ -141,6 +141,30 @@ Sealing takes of 30 s added 30% to that. Not built, with the most that each coul
 blocks again (7%, for 2 s of every take's frames in memory); `O_DIRECT` for the segment log (12%, but seals and fresh downloads would
 then read the device); one sync per commit (7%). The budget of 2.0 us needs all of those and a cheaper seal.
 
+## Fence reads and copies
+
+Since then a mixer reads a take's capture fences before each chunk. `store_benchmark DIR cost 1000` has 12 writers, user hashes and takes of 50 s, like `reference`.
+One store's samples, with call stacks, on two vCPUs of a loaded Xeon VM:
+
+| Work | Before, % of 2.60 us | After, % of 1.81 us | Change |
+|---|---|---|---|
+| Reading fences, with the handoff to a disk thread | 12 | 2 | They are cached until a job writes the take's state |
+| Parsing and freeing appends | 5.5 | 2 | Blobs stay in the request's buffer |
+| Copying into the log's buffer | 5.7 | 2.6 | It is written every 192 kB, and so stays in the CPU's cache. That had gained nothing in the disk benchmark, whose chunks are cached too |
+| Allocating the page cache | 17 | 10 | None intended. It probably depends on whether the VM has touched that memory before |
+
+So up to 0.25 us of that difference is luck. With both versions running at the same time, at `cost 800`, and with the [write set](take-store-history.md#rebuilding):
+
+| us per frame on three stores | Append | Seal | Sum |
+|---|---|---|---|
+| Before | 1.95, 1.86 | 0.29, 0.29 | 2.24, 2.15 |
+| After | 1.42, 1.44 | 0.27, 0.27 | 1.69, 1.71 |
+
+With only 396 real singers the stores took 6.7 CPU s before and 6.2 after, because syncs and wake-ups dominate there.
+
+Not built: `O_DIRECT`. In a test program, writing and syncing 510 bytes cost 0.03 us with it, 0.22 us without, and 0.16 us if each range was dropped from the page cache at once.
+Every seal, download and archive copy would then read the device chunk by chunk.
+
 ## Memory
 
 The audit's workload of about 110 singers and a fault every 20 s, without coordinator restarts. Private
