@@ -8,6 +8,12 @@
 
 namespace cuckoo::archive {
 
+/// True if the take has moved, or the stores have never heard of it, as in a restored cluster.
+inline bool is_left_to_archive(const store::QuorumState& current) {
+  return store::is_moved(current.state) ||
+         (store::is_open(current.state) && !current.has_open_replica);
+}
+
 /// Whether an answer of the stores needs the bucket's confirmation.
 enum class BucketCheck {
   kNone,
