@@ -30,7 +30,7 @@ These were rejected on paper.
 
 ## Wrong guesses
 
-- A room's list first trusted the stores only while the room had a record in etcd. The whole-system simulator failed 11 of 300 seeds: closed rooms could not be listed in an outage. A take's first tick gives the room's start without etcd.
+- A room's list first trusted the stores only while the room had a record in etcd. The whole-system simulator failed 11 of 300 seeds: closed rooms could not be listed in an outage. A take's first tick gives the room's start without etcd, once the 10 s at which a room's clock starts are added (seed 1000 with an outage of a day).
 - The model showed that one round of an erasure misses a rollback between its steps, and that a check after it misses a take that has moved meanwhile.
   Writing it showed that an archiver, paused across a rollback, compared only the number of the final revision.
 - An old disk can return a state whose chunks no replica has any more. Reads gave `data_loss` although the bucket had the take (seed 710).

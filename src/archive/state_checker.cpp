@@ -4,6 +4,7 @@
 
 #include "cluster/keys.h"
 #include "coordinator/timeout.h"
+#include "protocol/room_time.h"
 #include "store/client/take_annotations.h"
 
 namespace cuckoo::archive {
@@ -175,7 +176,7 @@ Future<Result<QuorumState>> StateChecker::read_checked_state(TakeId take_id) {
   co_return co_await correct_state(std::move(*current), *listing, *annotations);
 }
 
-Future<int64_t> StateChecker::find_room_start_unix_ms(RoomId room_id, QuorumState take) {
+Future<int64_t> StateChecker::find_clock_origin_unix_ms(RoomId room_id, QuorumState take) {
   if (store::is_readable(take.state) && !take.state.is_recovered()) {
     const auto manifest = co_await read_stored_manifest(catalog_, take, store::kNewestRevision);
     if (manifest && !manifest->description().segments().empty()) {
@@ -195,8 +196,8 @@ Future<BucketCheck> StateChecker::get_room_check(RoomId room_id, std::vector<Tak
   const TakeId take_id = take_ids.empty() ? TakeId{room_id, 0} : take_ids.back();
   const Result<QuorumState> take = co_await catalog_.read_state(take_id);
   if (!take) co_return BucketCheck::kRequired;
-  const int64_t start_unix_ms = co_await find_room_start_unix_ms(room_id, *take);
-  co_return get_check(*take, start_unix_ms);
+  const int64_t origin_unix_ms = co_await find_clock_origin_unix_ms(room_id, *take);
+  co_return get_check(*take, origin_unix_ms + protocol::kInitialRoomTime / 1ms);
 }
 
 }  // namespace cuckoo::archive

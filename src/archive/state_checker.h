@@ -42,7 +42,7 @@ class StateChecker {
   [[nodiscard]] BucketCheck get_take_check(const store::QuorumState& current) const;
   Future<BucketCheck> get_open_take_check(TakeId take_id);
   /// From `take`, which is of the room, or else from the room's record. Returns 0 without either.
-  Future<int64_t> find_room_start_unix_ms(RoomId room_id, store::QuorumState take);
+  Future<int64_t> find_clock_origin_unix_ms(RoomId room_id, store::QuorumState take);
   /// Returns an empty record if the room has none.
   Future<Result<pb::RoomRecord>> read_room_record(RoomId room_id);
   Future<Result<store::QuorumState>> correct_state(store::QuorumState current, TakeListing listing,

@@ -6,6 +6,7 @@
 #include "mixer/commands/former_clock.h"
 #include "mixer/commands/room_record.h"
 #include "protocol/room_state.h"
+#include "protocol/room_time.h"
 
 namespace cuckoo::mixer {
 namespace {
@@ -19,7 +20,7 @@ constexpr Duration kMaxRequestDelay = 2s;
 RoomTime get_min_room_time(const pb::RoomRecord& record) {
   const Tick event_tick =
       record.recent_events().empty() ? 0 : record.recent_events().rbegin()->tick();
-  return std::max({RoomTime(kInitialRoomTime), get_tick_start(event_tick),
+  return std::max({RoomTime(protocol::kInitialRoomTime), get_tick_start(event_tick),
                    get_tick_start(record.state().segments().rbegin()->start_tick()) - 1s});
 }
 

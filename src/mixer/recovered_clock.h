@@ -8,9 +8,6 @@
 
 namespace cuckoo::mixer {
 
-/// Room clocks start here, so that leads and negative deadlines never reach below zero.
-inline constexpr Duration kInitialRoomTime = 10s;
-
 struct RecoveredClock {
   RoomTime room_time;
   /// The clock has skipped the rest of a song that members may still be singing.

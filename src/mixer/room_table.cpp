@@ -5,6 +5,7 @@
 #include "cluster/key_claim.h"
 #include "cluster/keys.h"
 #include "mixer/recovered_clock.h"
+#include "protocol/room_time.h"
 
 namespace cuckoo::mixer {
 namespace {
@@ -103,7 +104,7 @@ Future<Result<pb::RoomState>> RoomTable::create_room(pb::CreateRoomRequest reque
   // Golden-ratio steps spread the rooms' ticks evenly over the frame period.
   next_phase_ = (next_phase_ + kFrameDuration * 618034 / 1000000) % kFrameDuration;
   const Duration room_age =
-      kInitialRoomTime +
+      protocol::kInitialRoomTime +
       (context_.environment.scheduler.now().time_since_epoch() + next_phase_) % kFrameDuration;
   pb::RoomRecord record =
       make_room_record(request.room_id(), request.settings(), placement,

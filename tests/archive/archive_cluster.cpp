@@ -140,7 +140,7 @@ TakeId ArchiveCluster::record_take(uint32_t frame_count, bool is_complete,
         simulation.world.run_until([&] { return saved_frames.contains(last_frame); }, 10min));
   }
   pb::TakeDescription description = store::make_description(*take_id, frame_count + 100);
-  // As in a mixer's description, ticks count from the room's creation.
+  // As in a mixer's description, ticks count from the room clock's origin.
   pb::RoomRecord record;
   simulator::KeySpace& key_space = simulation.etcd.get_key_space();
   const std::string room_key = cluster::get_room_key(take_id->room_id);

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include "protocol/crypto.h"
+#include "protocol/room_time.h"
 #include "store/client/blob_format.h"
 
 namespace cuckoo::store {
@@ -138,7 +139,7 @@ void StoreCluster::register_take(TakeId take_id) {
   record.ParseFromString(
       simulation.etcd.get_key_space().get_entry(cluster::get_room_key(take_id.room_id)).value);
   if (record.clock_origin_unix_ms() == 0)
-    record.set_clock_origin_unix_ms(to_unix_ms(get_mixer_wall_time()));
+    record.set_clock_origin_unix_ms(to_unix_ms(get_mixer_wall_time() - protocol::kInitialRoomTime));
   record.clear_open_takes();
   record.add_open_takes()->set_number(take_id.number);
   CUCKOO_CHECK(simulation.etcd.get_key_space().commit(
