@@ -8,6 +8,7 @@
 #include "mixer/admission/control_load.h"
 #include "mixer/admission/seal_queue.h"
 #include "mixer/commands/record_commit.h"
+#include "mixer/commands/write_pacer.h"
 #include "mixer/failover/quiet_rooms.h"
 #include "mixer/mixer.h"
 #include "store/client/take_writer.h"
@@ -52,6 +53,7 @@ struct MixerContext {
   /// Rooms whose link reports have changed since they were last sent to the standbys.
   std::set<RoomId> unshared_link_room_ids;
   CommitEstimate commit_estimate;
+  WritePacer write_pacer{environment.scheduler};
   cluster::RelayTransport relay{environment, directory};
   cluster::SharedLease closed_room_lease{environment};
   ControlLoad control_load{environment.scheduler, options.read_cpu_time};

@@ -27,9 +27,10 @@ constexpr Duration kReloadInterval = 150ms;
 }  // namespace
 
 RoomLog::RoomLog(Environment environment, Owner& owner, ArenaRecord record,
-                 CommitEstimate& commit_estimate)
+                 CommitEstimate& commit_estimate, WritePacer& write_pacer)
     : environment_(environment),
       owner_(&owner),
+      write_pacer_(write_pacer),
       record_(std::move(record)),
       stored_record_(record_->state().room_id()),
       event_scheduler_(
@@ -134,6 +135,9 @@ Detached RoomLog::run_writer() {
   while (is_primary()) {
     if (stored_record_.get_revision() && is_claimed()) {
       if (!queue_.has_waiting_request()) break;
+      Future<> turn = write_pacer_.wait_for_turn(record_->state().take_number() != 0);
+      co_await turn;
+      if (!is_primary() || !is_claimed()) continue;
       Future<> write = write_batch(ArenaRecord(*record_), false);
       co_await write;
       continue;

@@ -6,6 +6,7 @@
 #include "mixer/commands/proposal_queue.h"
 #include "mixer/commands/room_record.h"
 #include "mixer/commands/stored_record.h"
+#include "mixer/commands/write_pacer.h"
 
 namespace cuckoo::mixer {
 
@@ -71,7 +72,7 @@ class RoomLog : public std::enable_shared_from_this<RoomLog> {
   };
 
   RoomLog(Environment environment, Owner& owner, ArenaRecord record,
-          CommitEstimate& commit_estimate);
+          CommitEstimate& commit_estimate, WritePacer& write_pacer);
 
   /// Writes the record, and claims it, if its revision in etcd is still `revision` (0: absent).
   /// `attachment` is part of that commit.
@@ -121,6 +122,7 @@ class RoomLog : public std::enable_shared_from_this<RoomLog> {
 
   Environment environment_;
   Owner* owner_;
+  WritePacer& write_pacer_;
   /// Holds only announced events.
   ArenaRecord record_;
   /// Has no revision if etcd may hold something other than `record_`.

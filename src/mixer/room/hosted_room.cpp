@@ -19,7 +19,7 @@ HostedRoom::HostedRoom(MixerContext& context, ThreadHandle& thread, ArenaRecord 
       snapshot_{.clock_origin = context.environment.scheduler.now() - room_time.time_since_epoch()},
       handle_(context, thread, record->state(), snapshot_.clock_origin),
       log_(std::make_shared<RoomLog>(context.environment, *this, std::move(record),
-                                     context.commit_estimate)) {}
+                                     context.commit_estimate, context.write_pacer)) {}
 
 void HostedRoom::set_epoch(protocol::Epoch epoch) {
   if (epoch <= epoch_) return;
