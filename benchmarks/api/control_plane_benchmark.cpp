@@ -5,6 +5,7 @@
 
 #include <CLI/CLI.hpp>
 #include <cmath>
+#include <random>
 #include <thread>
 
 #include "benchmarks/api/control_plane_observer.h"
@@ -20,7 +21,11 @@ Actions happen at the phase's start, and those on rooms are spread over 10 s:
 open=N: N more rooms open and play
 stop=N: N rooms stop their song, and stay open
 start: those rooms start their next song
+visit=N: throughout the phase, N more rooms a second open, sing for 2 s and close
 kill-etcd-follower, kill-etcd-leader, restart-etcd)";
+
+/// With a margin for an overload.
+constexpr Duration kVisitDuration = 5s;
 
 struct Workload {
   uint32_t room_count = 0;
@@ -29,12 +34,15 @@ struct Workload {
 
   [[nodiscard]] uint32_t get_max_room_count() const {
     uint32_t count = room_count;
-    for (const Phase& phase : phases) count += phase.opened_room_count;
+    for (const Phase& phase : phases)
+      count += phase.opened_room_count + phase.visit_rate * kVisitDuration / 1s;
     return count;
   }
   /// Returns the number of rooms that would make the busiest phase's calls without a speedup.
   [[nodiscard]] double get_equivalent_room_count() const {
-    return get_max_room_count() * std::ranges::max(phases, {}, &Phase::speedup).speedup;
+    constexpr double kSongSeconds = 210;
+    return get_max_room_count() * std::ranges::max(phases, {}, &Phase::speedup).speedup +
+           std::ranges::max(phases, {}, &Phase::visit_rate).visit_rate * kSongSeconds;
   }
 };
 
@@ -55,8 +63,14 @@ void generate_load(const ClusterClients& cluster, LatencyTable& latencies, TakeT
   };
   const Phase& ramp = workload.phases.front();
   schedule_rooms(workload.room_count, ramp.start_time, ramp.end_time - ramp.start_time);
-  for (const Phase& phase : workload.phases)
+  for (const Phase& phase : workload.phases) {
     schedule_rooms(phase.opened_room_count, phase.start_time, kBurstDuration);
+    if (phase.visit_rate == 0) continue;
+    std::exponential_distribution gap_s(static_cast<double>(phase.visit_rate) / thread_count);
+    for (Time time = phase.start_time; time < phase.end_time;
+         time += from_seconds(gap_s(clients.random)))
+      clients.loop.schedule_at(time, [&churn] { churn.add_visiting_room(); });
+  }
   clients.loop.run_until_ready(
       clients.loop.sleep_for(workload.phases.back().end_time - clients.loop.now()));
 }

@@ -41,6 +41,9 @@ void print_etcd_writes(const Sample& first, const Sample& last) {
     fmt::print("etcd: {:.0f} puts/s, {:.1f} MB/s, {:.0f} proposals/s, file {:.0f} MB",
                put_count / elapsed_s, put_bytes / 1e6 / elapsed_s, proposal_count / elapsed_s,
                metrics.at("etcd_mvcc_db_total_size_in_bytes") / 1e6);
+    fmt::print(", heap {:.0f} MB, {:.0f} collections",
+               metrics.at("go_memstats_heap_inuse_bytes") / 1e6,
+               get_increase("go_gc_duration_seconds_count"));
     if (const uint64_t take_count = last.finished_take_count - first.finished_take_count) {
       fmt::print("; per finished take {:.1f} puts, {:.1f} kB", put_count / take_count,
                  put_bytes / 1e3 / take_count);

@@ -15,6 +15,8 @@ bool apply_action(std::string_view action, Phase& phase) {
   const auto count = api::parse_number<uint32_t>(action.substr(action.find('=') + 1));
   if (action.starts_with("open=") && count) {
     phase.opened_room_count = *count;
+  } else if (action.starts_with("visit=") && count) {
+    phase.visit_rate = *count;
   } else if (action.starts_with("stop=") && count) {
     phase.stopped_room_count = *count;
   } else if (action == "start") {

@@ -21,6 +21,8 @@ struct Phase {
   Time end_time;
   /// Rooms that are added in a burst.
   uint32_t opened_room_count = 0;
+  /// Rooms a second that arrive throughout the phase, sing one short song, and close.
+  uint32_t visit_rate = 0;
   /// The rooms with an index below this stop their song in a burst, and start no other. They start
   /// in a burst when a later phase lowers it.
   uint32_t stopped_room_count = 0;

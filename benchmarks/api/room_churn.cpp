@@ -25,11 +25,12 @@ const Phase& RoomChurn::get_phase() const {
 }
 
 template <typename Function>
-std::invoke_result_t<Function> RoomChurn::retry_call(const char* operation, Function start_call) {
-  while (true) {
+std::invoke_result_t<Function> RoomChurn::retry_call(const char* operation, Function start_call,
+                                                     int max_attempt_count) {
+  for (int attempt_count = 1;; ++attempt_count) {
     auto result = co_await latencies_.time_call(operation, start_call());
     const auto delay = result ? std::nullopt : get_retry_delay(result.error().code);
-    if (!delay) co_return std::move(result);
+    if (!delay || attempt_count == max_attempt_count) co_return std::move(result);
     co_await clients_.loop.sleep_for(*delay);
   }
 }
@@ -47,24 +48,41 @@ Detached RoomChurn::add_room(uint32_t room_index) {
       co_await wait_until_started(room);
     }
     if (!is_healthy) co_await clients_.loop.sleep_for(5s);
-    for (SilentMember& member : room.members)
-      std::ignore = co_await send_member_command(room, member, pb::COMMAND_LEAVE);
-    if (room.room_id == 0) continue;
-    pb::Command command;
-    command.set_id(random() | 1);
-    command.set_kind(pb::COMMAND_CLOSE);
-    const auto close_room = [&] { return room.backend.send_command(room.room_id, command); };
-    std::ignore = co_await retry_call(kOtherCommand, close_room);
+    co_await close_room(room);
   }
 }
 
-Future<bool> RoomChurn::open_room(Room& room) {
+Detached RoomChurn::add_visiting_room() {
+  constexpr int kMaxCreationCount = 3;
+  Room room{.backend = clients_.create_client()};
+  bool is_healthy = co_await open_room(room, kMaxCreationCount);
+  if (is_healthy) is_healthy = co_await start_song(room);
+  if (is_healthy) {
+    co_await clients_.loop.sleep_for(2s);
+    co_await stop_song(room, std::nullopt);
+  }
+  co_await close_room(room);
+}
+
+Future<> RoomChurn::close_room(Room& room) {
+  for (SilentMember& member : room.members)
+    std::ignore = co_await send_member_command(room, member, pb::COMMAND_LEAVE);
+  if (room.room_id == 0) co_return Unit();
+  pb::Command command;
+  command.set_id(clients_.random() | 1);
+  command.set_kind(pb::COMMAND_CLOSE);
+  const auto send_close = [&] { return room.backend.send_command(room.room_id, command); };
+  std::ignore = co_await retry_call(kOtherCommand, send_close);
+  co_return Unit();
+}
+
+Future<bool> RoomChurn::open_room(Room& room, int max_creation_count) {
   Random& random = clients_.random;
   api::NewRoom new_room;
   new_room.set_seat_count(2 + std::discrete_distribution({30, 24, 18, 11, 8, 4, 5})(random));
   const uint64_t idempotency_key = random() | 1;
   const auto create_room = [&] { return room.backend.create_room(new_room, idempotency_key); };
-  const auto created = co_await retry_call("create room", create_room);
+  const auto created = co_await retry_call("create room", create_room, max_creation_count);
   if (!created) co_return false;
   room.room_id = created->room_id();
   while (room.members.size() < new_room.seat_count()) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <climits>
 #include <list>
 
 #include "benchmarks/api/phase.h"
@@ -18,6 +19,8 @@ class RoomChurn {
 
   /// Adds a room that is at a random point of its song. Its replacements keep `room_index`.
   Detached add_room(uint32_t room_index);
+  /// Adds a room that sings one short song. It gives up after three refused creations.
+  Detached add_visiting_room();
 
  private:
   struct Room {
@@ -34,10 +37,12 @@ class RoomChurn {
 
   /// Repeats `start_call` until it succeeds or fails permanently. Each attempt is one sample.
   template <typename Function>
-  std::invoke_result_t<Function> retry_call(const char* operation, Function start_call);
+  std::invoke_result_t<Function> retry_call(const char* operation, Function start_call,
+                                            int max_attempt_count = INT_MAX);
 
   /// `room` outlives these. Those that return a bool return false after a permanent failure.
-  Future<bool> open_room(Room& room);
+  Future<bool> open_room(Room& room, int max_creation_count = INT_MAX);
+  Future<> close_room(Room& room);
   Future<> wait_until_started(const Room& room);
   Future<bool> start_song(Room& room);
   Future<bool> sing_song(Room& room, double remaining_fraction);

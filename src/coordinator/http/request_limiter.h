@@ -21,6 +21,8 @@ class RequestLimiter {
   static constexpr Duration kBurstQueueTimeout = 2500ms;
   static constexpr Duration kOverloadQueueTimeout = 100ms;
   static constexpr Duration kSheddingHoldTime = 1s;
+  /// Below the delay after which clients hedge.
+  static constexpr Duration kBacklogAge = 200ms;
 
   RequestLimiter(Scheduler& scheduler, size_t max_request_count)
       : scheduler_(scheduler), permits_(scheduler, max_request_count) {}
@@ -44,12 +46,17 @@ class RequestLimiter {
 
   void finish_request() { permits_.release_permit(); }
 
-  [[nodiscard]] bool is_overloaded() const {
-    return permits_.get_waiter_count() != 0 &&
-           scheduler_.now() - queue_start_time_ >= kBurstQueueTimeout;
+  [[nodiscard]] bool is_overloaded() const { return has_queued_for(kBurstQueueTimeout); }
+  /// True if the requests that are already admitted need all the capacity.
+  [[nodiscard]] bool has_backlog() const {
+    return has_queued_for(kBacklogAge) || scheduler_.now() < shedding_end_time_;
   }
 
  private:
+  [[nodiscard]] bool has_queued_for(Duration duration) const {
+    return permits_.get_waiter_count() != 0 && scheduler_.now() - queue_start_time_ >= duration;
+  }
+
   Scheduler& scheduler_;
   Semaphore permits_;
   Time queue_start_time_;

@@ -72,6 +72,12 @@ void RoomAdmission::answer_request(const Request& request, Result<pb::RoomState>
 }
 
 Detached RoomAdmission::shed_request(std::shared_ptr<Request> request, const char* reason) {
+  if (request->offer->has_key_claim() &&
+      !shed_lookup_limit_.try_consume(environment_.scheduler.now())) {
+    co_return request->answer.resolve(
+        Error{ErrorCode::kRateLimited,
+              "the control plane is overloaded: repeat the request with its Idempotency-Key"});
+  }
   co_await return_earlier_room(request);
   if (!request->is_key_used) answer_request(*request, Error{ErrorCode::kNoCapacity, reason});
 }

@@ -1,12 +1,14 @@
 #pragma once
 
 #include "base/semaphore.h"
+#include "base/token_bucket.h"
 #include "coordinator/placement/room_placer.h"
 
 namespace cuckoo::coordinator {
 
 /// Creates rooms, one per idempotency key. A request with a key is refused only if etcd has shown
-/// that no other request's room holds the key. Otherwise its outcome is unknown.
+/// that no other request's room holds the key. Otherwise its outcome is unknown, or it is
+/// rate limited, which says nothing about earlier requests.
 class RoomAdmission {
  public:
   /// A room whose creation takes longer to commit is refused.
@@ -44,6 +46,8 @@ class RoomAdmission {
   CreationKeys& keys_;
   RoomPlacer& placer_;
   Semaphore permits_;
+  /// In an overload most requests are shed, and reading the keys of all would overload etcd.
+  TokenBucket shed_lookup_limit_{100, 500};
 };
 
 }  // namespace cuckoo::coordinator

@@ -133,8 +133,8 @@ ApiReply RoomApi::create_room(ApiRequest request) {
   const Result<int64_t> elapsed_ms = check_range(
       "Elapsed-Ms", elapsed_text.empty() ? 0 : api::parse_number<int64_t>(elapsed_text), 0, 60'000);
   if (!elapsed_ms) co_return elapsed_ms.error();
-  const auto state = co_await admission_.admit_room(
-      settings, request.idempotency_key, *elapsed_ms * 1ms, room_router_.is_overloaded());
+  const auto state = co_await admission_.admit_room(settings, request.idempotency_key,
+                                                    *elapsed_ms * 1ms, room_router_.has_backlog());
   if (!state) co_return state.error();
   co_return api::make_json_response(make_room_view(*state, true), 201);
 }

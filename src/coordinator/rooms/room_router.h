@@ -27,6 +27,8 @@ class RoomRouter {
 
   /// True while commands and joins are being shed.
   [[nodiscard]] bool is_overloaded() const { return limiter_.is_overloaded(); }
+  /// True while commands and joins queue, so that a new room's would only lengthen the queue.
+  [[nodiscard]] bool has_backlog() const { return limiter_.has_backlog(); }
 
  private:
   /// An overload queues here and not in etcd, where it would delay lease renewals and turn writes
