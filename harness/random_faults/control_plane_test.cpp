@@ -69,7 +69,8 @@ double measure_command_latency_ms(int idle_node_count, int seed) {
 
 TEST(SlowControlPlaneLimitTest, ProbesSustainTheOverloadOfAWaveOfStops) {
   const double latency_ms = measure_finish_latency_ms(100, 4ms);
-  EXPECT_KNOWN_ISSUE("HANG-22", EXPECT_LE(latency_ms, kMaxFinishLatencyMs));
+  std::cout << "latency: " << latency_ms << " ms\n";
+  EXPECT_LE(latency_ms, kMaxFinishLatencyMs);
 }
 
 TEST(SlowControlPlaneLimitTest, WaveOfStopsOnAStarvedEtcd) {
@@ -83,8 +84,8 @@ TEST(SlowControlPlaneLimitTest, PrimaryCutFromEtcdInALargeCluster) {
   double latency_ms = 0;
   for (int seed = 1; seed <= 4; ++seed)
     latency_ms = std::max(latency_ms, measure_command_latency_ms(290, seed));
-  std::cout << "MISS-48: " << latency_ms << " ms\n";
-  EXPECT_KNOWN_ISSUE("MISS-48", EXPECT_LE(latency_ms, kMaxFailoverCommandLatencyMs));
+  std::cout << "latency: " << latency_ms << " ms\n";
+  EXPECT_LE(latency_ms, kMaxFailoverCommandLatencyMs);
 }
 
 }  // namespace

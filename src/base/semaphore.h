@@ -41,6 +41,9 @@ class Semaphore {
 
   [[nodiscard]] size_t get_permit_count() const { return permit_count_; }
   [[nodiscard]] size_t get_waiter_count() const { return waiters_.size(); }
+  [[nodiscard]] bool has_waiter_up_to(int rank) const {
+    return !waiters_.empty() && waiters_.begin()->first.first <= rank;
+  }
 
   /// Fails the waiter that would be served last, if there is one of a rank above `rank`.
   bool evict_waiter_after(int rank) {

@@ -14,6 +14,12 @@ constexpr Duration kMaxElectionDuration = 2500ms;
 constexpr Duration kSlowProbeIntervalPerNode = 5ms;
 constexpr Duration kMaxProbeInterval = 1s;
 constexpr Duration kProbeTimeout = 750ms;
+/// Its answer measures a queue that is longer than the other timeouts.
+constexpr Duration kFirstProbeTimeout = 5s;
+/// Longer than the time between two lease renewals of a small cluster, and than a short stall.
+constexpr Duration kMinQueueDuration = 750ms;
+/// Leaves a call time to be answered within its timeout.
+constexpr Duration kMaxQueueDelay = 400ms;
 constexpr Duration kQuickProbeTimeout = 50ms;
 
 }  // namespace
@@ -34,6 +40,24 @@ bool MemberSelector::select_member(size_t index) {
   return true;
 }
 
+void MemberSelector::record_answer(Time start_time) {
+  const Time now = scheduler_.now();
+  if (now - start_time <= get_slow_call_threshold(count_nodes_())) last_quick_answer_time_ = now;
+  // A slow commit is no sign of a queue if a lease renewal has overtaken it.
+  const bool is_queued =
+      last_quick_answer_time_ <= start_time && now - last_quick_answer_time_ > kMinQueueDuration;
+  queue_delay_ = is_queued && last_quick_answer_time_ != now ? now - start_time : Duration();
+}
+
+void MemberSelector::resize_windows(bool is_answered) {
+  const bool is_congested = !is_answered || queue_delay_ > kMaxQueueDelay;
+  for (Semaphore& window : windows_) {
+    const size_t size = window.get_permit_count();
+    window.set_permit_count(std::clamp(is_congested ? size / 2 : size + 1,
+                                       queue_delay_ > 0s ? 1 : kMinWindowSize, kMaxWindowSize));
+  }
+}
+
 void MemberSelector::monitor_next_operation() {
   scheduler_.schedule_after(get_threshold(), [this, operation_id = operation_count_ + 1] {
     if (abort_functions_.contains(operation_id)) probe_members();
@@ -49,7 +73,7 @@ Detached MemberSelector::probe_members() {
                                   ? kProbeInterval
                                   : std::clamp<Duration>(kSlowProbeIntervalPerNode * count_nodes_(),
                                                          kProbeInterval, kMaxProbeInterval);
-    co_await scheduler_.sleep_for(interval);
+    co_await scheduler_.sleep_for(interval + 2 * queue_delay_);
     if (probe != probe_) co_return;
     const bool is_silent = last_answer_time_ <= scheduler_.now() - get_threshold();
     if (is_silent) probe->last_lost_operation_id = operation_count_;
@@ -64,7 +88,9 @@ Detached MemberSelector::probe_member(size_t index) {
 
   const bool is_first = !std::exchange(probe->has_started, true);
   const Time start = scheduler_.now();
-  const Status status = co_await send_probe_(index, kProbeTimeout);
+  const Status status =
+      co_await send_probe_(index, is_first ? kFirstProbeTimeout : kProbeTimeout + 2 * queue_delay_);
+  if (status && index == member_index_) record_answer(start);
   if (probe != probe_) co_return;
   // A member that still answers calls is only slow. Leaving it would abort writes and restart
   // watches, and so add to the load that made it slow.

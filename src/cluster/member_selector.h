@@ -55,17 +55,14 @@ class MemberSelector {
       monitor_next_operation();
       const Time start = scheduler_.now();
       Duration& attempt_timeout = attempt_timeouts_[static_cast<size_t>(idempotency)];
-      Result<T> reply = co_await make_abortable(
-          send_request(member_index_, std::min(attempt_timeout, deadline - start)));
+      Result<T> reply = co_await make_abortable(send_request(
+          member_index_, std::min(attempt_timeout + 2 * queue_delay_, deadline - start)));
       attempt_timeout = std::max(kMinAttemptTimeout, 3 * (scheduler_.now() - start));
 
       const bool is_unknown = reply.has_error(ErrorCode::kUnknownOutcome);
       const bool is_answered = !is_unknown && !reply.has_error(ErrorCode::kUnavailable);
-      for (Semaphore& window : windows_) {
-        const size_t size = window.get_permit_count();
-        window.set_permit_count(
-            std::clamp(is_answered ? size + 1 : size / 2, kMinWindowSize, kMaxWindowSize));
-      }
+      if (is_answered) record_answer(start);
+      resize_windows(is_answered);
       if (is_answered) co_return reply;
       if (is_unknown && idempotency == Idempotency::kAtMostOnce) co_return reply;
       if (scheduler_.now() + 2 * kRetryDelay > deadline) {
@@ -125,7 +122,12 @@ class MemberSelector {
     bool has_started = false;
   };
 
-  [[nodiscard]] Duration get_threshold() const { return get_slow_call_threshold(count_nodes_()); }
+  [[nodiscard]] Duration get_threshold() const {
+    return get_slow_call_threshold(count_nodes_()) + 2 * queue_delay_;
+  }
+  /// A request that was sent at `start_time` has just been answered.
+  void record_answer(Time start_time);
+  void resize_windows(bool is_answered);
   void monitor_next_operation();
   Detached probe_members();
   Detached probe_member(size_t index);
@@ -150,6 +152,10 @@ class MemberSelector {
   std::set<uint64_t> lasting_operation_ids_;
   uint64_t operation_count_ = 0;
   Time last_answer_time_ = Time::min();
+  /// The last answer's latency while no request at all is answered quickly, and otherwise 0. Every
+  /// request then waits in etcd's queue, and probes and retries would only lengthen that.
+  Duration queue_delay_{};
+  Time last_quick_answer_time_ = scheduler_.now();
   /// By Idempotency. etcd silently drops a request when its leader changes, so the timeout is short
   /// unless requests have lately been slow.
   std::array<Duration, 2> attempt_timeouts_{kMinAttemptTimeout, kMinAttemptTimeout};

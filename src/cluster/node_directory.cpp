@@ -14,6 +14,9 @@ constexpr Duration kLeaseTimeToLive = 4s;
 /// Outlasts the record of a dead predecessor whose write arrived late.
 constexpr Duration kReplacementDelay = 2 * kLeaseTimeToLive;
 constexpr Duration kRenewalRetryDelay = 62500us;
+constexpr Duration kMaxRenewalLateness = 150ms;
+/// Outlasts a change of etcd member, and the round in which a standby notices an overdue renewal.
+constexpr Duration kWriteLossMargin = 400ms;
 
 Duration get_renewal_interval(size_t node_count) {
   return 100ms + get_slow_call_threshold(node_count);
@@ -66,8 +69,20 @@ const std::string* NodeDirectory::find_last_rpc_address(const std::string& node_
   return found == last_rpc_addresses_.end() ? nullptr : &found->second;
 }
 
-bool NodeDirectory::is_connected(Duration margin) const {
-  return mirror_.is_loaded() && environment_.scheduler.now() + margin < connected_until_;
+bool NodeDirectory::is_connected() const {
+  return mirror_.is_loaded() && environment_.scheduler.now() < connected_until_;
+}
+
+bool NodeDirectory::is_renewal_overdue() const {
+  return !is_connected() ||
+         environment_.scheduler.now() >=
+             renewal_time_ + get_renewal_interval(nodes_.size()) + kMaxRenewalLateness;
+}
+
+// By then an outage of etcd has made every other node's renewal overdue too.
+Time NodeDirectory::get_write_deadline(Time start_time) const {
+  return std::min(connected_until_, std::max(start_time, renewal_time_) +
+                                        get_renewal_interval(nodes_.size()) + kWriteLossMargin);
 }
 
 bool NodeDirectory::is_replaced() const {
@@ -90,7 +105,8 @@ Detached NodeDirectory::maintain_registration() {
     if (!was_reachable && status) log_info("renewed the lease");
     was_reachable = static_cast<bool>(status);
     if (status) {
-      connected_until_ = environment_.scheduler.now() + get_connection_timeout(nodes_.size());
+      renewal_time_ = environment_.scheduler.now();
+      connected_until_ = renewal_time_ + get_connection_timeout(nodes_.size());
       remove_unregistered_nodes();
       if (is_record_stale()) co_await publish_record();
     } else {

@@ -33,10 +33,15 @@ class NodeDirectory {
   /// Rises whenever a new incarnation of the cluster has begun.
   [[nodiscard]] uint64_t get_etcd_replacement_count() const { return etcd_replacement_count_; }
   /// True if the nodes are loaded and the lease was renewed within the last 650 ms, or up to 2 s in
-  /// a large cluster. `margin` shortens that time.
-  [[nodiscard]] bool is_connected(Duration margin = {}) const;
+  /// a large cluster.
+  [[nodiscard]] bool is_connected() const;
+  /// True unless the node is connected, and its next renewal is at most 150 ms late.
+  [[nodiscard]] bool is_renewal_overdue() const;
   /// When is_connected() becomes false, unless the lease is renewed.
   [[nodiscard]] Time get_connection_deadline() const { return connected_until_; }
+  /// When a write that has been unanswered since `start_time` shows that etcd is lost, unless the
+  /// lease is renewed. In a large cluster that can be earlier than get_connection_deadline().
+  [[nodiscard]] Time get_write_deadline(Time start_time) const;
   [[nodiscard]] bool has_registered() const { return has_registered_; }
   /// True if another running process has been registered under this node's id for several seconds.
   [[nodiscard]] bool is_replaced() const;
@@ -66,6 +71,7 @@ class NodeDirectory {
   uint64_t etcd_replacement_count_ = 0;
   LeaseId lease_id_ = 0;
   Time lease_grant_time_ = environment_.scheduler.now();
+  Time renewal_time_ = Time::min();
   Time connected_until_ = Time::min();
   Time last_failure_time_ = Time::min();
   bool has_registered_ = false;

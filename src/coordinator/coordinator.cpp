@@ -26,8 +26,9 @@
 namespace cuckoo::coordinator {
 namespace {
 
-/// Otherwise thousands of ready clients starve the few sockets that lead to etcd and the mixers.
-constexpr size_t kMaxRequestsPerLoopIteration = 32;
+/// Otherwise thousands of ready clients starve the few sockets that lead to etcd and the mixers. A
+/// relayed commit waits for about six iterations.
+constexpr size_t kMaxRequestsPerLoopIteration = 6;
 
 WorkClass get_work_class(const http::Request& request) {
   if (request.method != "POST") return WorkClass::kSinging;

@@ -133,10 +133,11 @@ class CoordinatorPool::Call : public std::enable_shared_from_this<Call> {
         if (start_attempt()) return;
       }
     } else {
-      // These can come from one coordinator's clock, configuration or fault.
+      // These can come from one coordinator's clock, configuration, load or fault.
       const bool may_be_local =
           (error.code == ErrorCode::kUnauthenticated && !policy_.is_credential_judged_by_primary) ||
           error.code == ErrorCode::kInternal ||
+          (error.code == ErrorCode::kRateLimited && !policy_.retries_conflict) ||
           (policy_.retries_conflict && error.code != ErrorCode::kPermissionDenied &&
            error.code != ErrorCode::kRateLimited);
       mark_answered((origin_index + (may_be_local ? 1 : 0)) % pool_->origins.size());

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <array>
+
 #include "base/semaphore.h"
 
 namespace cuckoo::coordinator {
@@ -15,6 +17,7 @@ enum class WorkClass {
 
 /// Bounds the requests in progress, and queues the others. The queue absorbs a burst or an etcd
 /// election. Once it has been non-empty for longer, requests time out before clients hedge them.
+/// That is judged for each class, so an overload of later classes sheds none of the first.
 class RequestLimiter {
  public:
   static constexpr size_t kMaxQueuedRequests = 8192;
@@ -29,15 +32,19 @@ class RequestLimiter {
 
   /// After success the caller must call finish_request().
   Future<Status> start_request(WorkClass work_class = WorkClass::kSinging) {
-    if (permits_.get_waiter_count() == 0) queue_start_time_ = scheduler_.now();
-    bool has_permit = false;
     const int rank = static_cast<int>(work_class);
-    if (permits_.get_waiter_count() < kMaxQueuedRequests || permits_.evict_waiter_after(rank)) {
-      const bool is_shedding = is_overloaded() || scheduler_.now() < shedding_end_time_;
+    bool has_permit = false;
+    if ((work_class != WorkClass::kNewRoom || !has_backlog()) &&
+        (permits_.get_waiter_count() < kMaxQueuedRequests || permits_.evict_waiter_after(rank))) {
+      for (int index = rank; index < std::ssize(queues_); ++index) {
+        if (!permits_.has_waiter_up_to(index)) queues_[index].start_time = scheduler_.now();
+      }
+      const bool is_shedding = has_queued_for(rank, kBurstQueueTimeout) || is_shedding_held(rank);
       has_permit = co_await permits_.acquire_permit(
           is_shedding ? kOverloadQueueTimeout : kBurstQueueTimeout, rank);
       // Shedding empties the queue now and then, which is not the end of the overload.
-      if (!has_permit && is_shedding) shedding_end_time_ = scheduler_.now() + kSheddingHoldTime;
+      for (int index = rank; !has_permit && is_shedding && index < std::ssize(queues_); ++index)
+        queues_[index].shedding_end_time = scheduler_.now() + kSheddingHoldTime;
     }
     if (has_permit) co_return Status();
     co_return Error{ErrorCode::kRateLimited,
@@ -46,21 +53,34 @@ class RequestLimiter {
 
   void finish_request() { permits_.release_permit(); }
 
-  [[nodiscard]] bool is_overloaded() const { return has_queued_for(kBurstQueueTimeout); }
+  [[nodiscard]] bool is_overloaded() const { return has_queued_for(kLastRank, kBurstQueueTimeout); }
   /// True if the requests that are already admitted need all the capacity.
   [[nodiscard]] bool has_backlog() const {
-    return has_queued_for(kBacklogAge) || scheduler_.now() < shedding_end_time_;
+    return has_queued_for(kLastRank, kBacklogAge) || is_shedding_held(kLastRank);
   }
 
  private:
-  [[nodiscard]] bool has_queued_for(Duration duration) const {
-    return permits_.get_waiter_count() != 0 && scheduler_.now() - queue_start_time_ >= duration;
+  static constexpr int kLastRank = static_cast<int>(WorkClass::kNewRoom);
+
+  /// The requests of one class and of the classes before it.
+  struct Queue {
+    /// When it was last empty.
+    Time start_time;
+    Time shedding_end_time = Time::min();
+  };
+
+  [[nodiscard]] bool has_queued_for(int rank, Duration duration) const {
+    return permits_.has_waiter_up_to(rank) &&
+           scheduler_.now() - queues_[rank].start_time >= duration;
+  }
+  [[nodiscard]] bool is_shedding_held(int rank) const {
+    return scheduler_.now() < queues_[rank].shedding_end_time;
   }
 
   Scheduler& scheduler_;
   Semaphore permits_;
-  Time queue_start_time_;
-  Time shedding_end_time_ = Time::min();
+  /// By rank.
+  std::array<Queue, kLastRank + 1> queues_;
 };
 
 }  // namespace cuckoo::coordinator

@@ -76,6 +76,27 @@ TEST_F(RequestLimiterTest, FiveTimesTheCapacityShedsOnlyTheLowerClasses) {
   EXPECT_GT(served_counts[WorkClass::kJoining], 20 * 1500);
 }
 
+TEST_F(RequestLimiterTest, FirstClassOutlastsAStallWhileJoinsAreShed) {
+  for (int elapsed_ms = 0; elapsed_ms < 6000; ++elapsed_ms) {
+    for (int index = 0; index < 5; ++index) send_request(WorkClass::kJoining);
+    simulation.world.run_for(1ms);
+  }
+  ASSERT_GT(rejected_count, 0);
+  send_requests(1000, 1ms);
+  send_requests(0, 1s);
+  EXPECT_EQ(served_counts[WorkClass::kSinging], 1000);
+}
+
+TEST_F(RequestLimiterTest, RefusesNewRoomsAtOnceWhileOtherRequestsQueue) {
+  send_requests(2000, 1ms);
+  send_requests(0, RequestLimiter::kBacklogAge);
+  send_request(WorkClass::kNewRoom);
+  EXPECT_EQ(rejected_count, 1);
+  send_requests(0, 1s);
+  send_request(WorkClass::kNewRoom);
+  EXPECT_EQ(served_counts[WorkClass::kNewRoom], 1);
+}
+
 TEST_F(RequestLimiterTest, KeepsSheddingAfterTheQueueWasBrieflyEmpty) {
   send_requests(5, 6s);
   send_requests(0, 200ms);

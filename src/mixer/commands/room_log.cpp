@@ -131,6 +131,7 @@ Future<bool> RoomLog::check_unannounced(const pb::RoomRecord& stored, cluster::R
 
 Detached RoomLog::run_writer() {
   if (std::exchange(is_writing_, true)) co_return;
+  write_start_time_ = environment_.scheduler.now();
   const auto self = shared_from_this();
   while (is_primary()) {
     if (stored_record_.get_revision() && is_claimed()) {

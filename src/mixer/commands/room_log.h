@@ -98,6 +98,8 @@ class RoomLog : public std::enable_shared_from_this<RoomLog> {
   [[nodiscard]] bool is_primary() const { return owner_ != nullptr && owner_->get_primary_epoch(); }
   [[nodiscard]] bool is_established() const { return is_established_; }
   [[nodiscard]] bool is_idle() const { return !is_writing_; }
+  /// When the log was last idle.
+  [[nodiscard]] Time get_write_start_time() const { return write_start_time_; }
 
  private:
   [[nodiscard]] bool is_claimed() const {
@@ -133,6 +135,7 @@ class RoomLog : public std::enable_shared_from_this<RoomLog> {
   /// False from establish_record() until a write is known to have committed.
   bool is_established_ = true;
   bool is_writing_ = false;
+  Time write_start_time_ = environment_.scheduler.now();
   bool is_deleting_ = false;
   /// What the current claim has fixed because its writer may have announced it.
   std::optional<WrittenEvents> inherited_events_;

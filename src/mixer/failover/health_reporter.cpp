@@ -11,13 +11,24 @@ constexpr Duration kIsolationReportDelay = 550ms;
 
 RoomHealth::Observation HealthReporter::observe_dependencies(Duration lateness) {
   const RoomHealth::Observation observation{
-      kMaintenanceInterval, lateness, context_.directory.is_connected(),
+      kMaintenanceInterval, lateness, is_etcd_reachable(),
       context_.take_writer.is_writable(room_.get_state().room_id()),
-      !context_.directory.is_connected(kMaintenanceInterval)};
+      context_.directory.is_renewal_overdue()};
   health_.record_observation(observation);
   if (observation.is_etcd_reachable && observation.is_renewal_overdue && !room_.get_log().is_idle())
     report_etcd_loss();
   return observation;
+}
+
+Time HealthReporter::get_etcd_deadline() const {
+  const RoomLog& log = room_.get_log();
+  return log.is_idle() ? context_.directory.get_connection_deadline()
+                       : context_.directory.get_write_deadline(log.get_write_start_time());
+}
+
+bool HealthReporter::is_etcd_reachable() const {
+  return context_.directory.is_connected() &&
+         context_.environment.scheduler.now() < get_etcd_deadline();
 }
 
 Future<RoomSnapshot> HealthReporter::report_health() {
@@ -30,10 +41,10 @@ Future<RoomSnapshot> HealthReporter::report_health() {
 Detached HealthReporter::report_etcd_loss() {
   const auto self = room_.shared_from_this();
   Scheduler& scheduler = context_.environment.scheduler;
-  const Time due_time = context_.directory.get_connection_deadline();
+  const Time due_time = get_etcd_deadline();
+  if (due_time > scheduler.now() + kMaintenanceInterval) co_return;
   co_await scheduler.sleep_for(due_time - scheduler.now());
-  if (room_.is_removed() || room_.get_log().is_idle() || context_.directory.is_connected())
-    co_return;
+  if (room_.is_removed() || room_.get_log().is_idle() || is_etcd_reachable()) co_return;
   // The interval is minimal, because the next round accounts for this time.
   health_.record_observation({1ns, scheduler.now() - due_time, false,
                               context_.take_writer.is_writable(room_.get_state().room_id()), true});

@@ -26,6 +26,9 @@ class HealthReporter {
  private:
   /// Does not wait for the next round if etcd counts as lost earlier, because a command is waiting.
   Detached report_etcd_loss();
+  /// When etcd counts as lost for this room, unless the lease is renewed.
+  [[nodiscard]] Time get_etcd_deadline() const;
+  [[nodiscard]] bool is_etcd_reachable() const;
   [[nodiscard]] bool has_reserve() const;
 
   HostedRoom& room_;

@@ -52,7 +52,7 @@ Detached QuietRooms::check_batch(ThreadHandle& thread, Time due_time) {
   const Duration lateness = scheduler.now() - due_time;
   const Time next_due_time = get_next_round_time(scheduler.now());
   const bool is_healthy = lateness <= RoomHealth::kStallThreshold && !context_.is_draining &&
-                          context_.directory.is_connected(kMaintenanceInterval) &&
+                          !context_.directory.is_renewal_overdue() &&
                           context_.planner.has_reserve(thread.get_index(), 1);
   const bool must_review_placements = may_placements_change(thread.get_index());
   store::GroupSet writable_groups;
