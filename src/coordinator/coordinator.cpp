@@ -12,7 +12,6 @@
 #include "coordinator/downloads/take_api.h"
 #include "coordinator/http/cluster_api.h"
 #include "coordinator/http/link_target.h"
-#include "coordinator/http/new_room_throttle.h"
 #include "coordinator/http/request_forwarder.h"
 #include "coordinator/rooms/invitation_api.h"
 #include "coordinator/rooms/room_api.h"
@@ -114,7 +113,7 @@ class CoordinatorService final : public Coordinator {
   }
 
   Future<http::Response> handle_request(http::Request request) override {
-    const Status status = co_await start_request(get_work_class(request));
+    const Status status = co_await limiter_.start_request(get_work_class(request));
     if (status) scheduler_.schedule_after(0s, [this] { limiter_.finish_request(); });
     Future<http::Response> reply =
         status ? dispatch_request(std::move(request))
@@ -166,18 +165,6 @@ class CoordinatorService final : public Coordinator {
     co_return co_await cluster::account_for_history(environment, directory_.get_self());
   }
 
-  Future<Status> start_request(WorkClass work_class) {
-    if (limiter_.has_backlog() || room_router_.has_backlog()) {
-      new_room_throttle_.record_backlog(scheduler_.now());
-    } else if (work_class == WorkClass::kNewRoom &&
-               !new_room_throttle_.try_admit(scheduler_.now())) {
-      return make_ready_future<Status>(
-          Error{ErrorCode::kRateLimited,
-                "the control plane is overloaded: too many rooms are being created"});
-    }
-    return limiter_.start_request(work_class);
-  }
-
   [[nodiscard]] bool is_overloaded() const {
     return limiter_.is_overloaded() || room_router_.is_overloaded();
   }
@@ -206,7 +193,6 @@ class CoordinatorService final : public Coordinator {
 
   Scheduler& scheduler_;
   RequestLimiter limiter_{scheduler_, kMaxRequestsPerLoopIteration};
-  NewRoomThrottle new_room_throttle_;
   cluster::NodeDirectory& directory_;
   std::unique_ptr<store::StoreClient> replicas_;
   std::unique_ptr<archive::ArchivingClient> archive_;
