@@ -52,6 +52,12 @@ class MergePlan {
   size_t byte_count_ = 0;
 };
 
+/// A room's creation claims keys under a lease. While etcd is slow it is offered to several mixers,
+/// all but one of which conflict.
+bool is_likely_to_fail(const Transaction& transaction) {
+  return std::ranges::any_of(transaction.puts, &Transaction::Put::lease_id);
+}
+
 void append_transaction(const Transaction& transaction, Transaction& merged,
                         EventBatchMerger& events) {
   for (const Transaction::Condition& condition : transaction.conditions) {
@@ -85,11 +91,15 @@ void CommitMerger::send_queued_requests() {
   std::vector<Request> requests = std::exchange(queued_requests_, {});
   last_send_time_ = scheduler_.now();
   was_last_send_shared_ = requests.size() > 1;
+  const auto mergeable_end =
+      std::stable_partition(requests.begin(), requests.end(), [this](const Request& request) {
+        return last_send_time_ >= separate_until_ && !is_likely_to_fail(request.transaction);
+      });
   for (auto first = requests.begin(); first != requests.end();) {
     MergePlan plan;
-    const auto end = std::find_if_not(first, requests.end(), [&](const Request& request) {
-      return last_send_time_ >= separate_until_ && plan.try_add(request.transaction);
-    });
+    const auto end =
+        std::find_if_not(first, std::max(first, mergeable_end),
+                         [&](const Request& request) { return plan.try_add(request.transaction); });
     if (end - first > 1) {
       commit_together({std::move_iterator(std::exchange(first, end)), std::move_iterator(end)});
     } else {

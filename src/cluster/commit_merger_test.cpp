@@ -72,6 +72,16 @@ TEST_F(CommitMergerTest, ConflictAndExpiredLeaseFailOnlyTheirOwnTransactions) {
   EXPECT_TRUE(outcomes[1].has_error(ErrorCode::kNotFound));
 }
 
+TEST_F(CommitMergerTest, ConflictOfALeasedClaimDoesNotSeparateTheOthers) {
+  const LeaseId lease_id = *world.wait_for(store.grant_lease(10s));
+  const auto outcomes =
+      commit_concurrently({make_swap("a"),
+                           {.conditions = {{"claim", 1}}, .puts = {{"claim", "", lease_id}}},
+                           make_swap("b")});
+  EXPECT_TRUE(outcomes[1].has_error(ErrorCode::kConflict));
+  EXPECT_EQ(*outcomes[0], *outcomes[2]);
+}
+
 TEST_F(CommitMergerTest, OnlyOneOfTwoSwapsOfAKeyCommits) {
   const auto outcomes = commit_concurrently({make_swap("a"), make_swap("a")});
   EXPECT_EQ(std::ranges::count_if(outcomes, [](const auto& outcome) { return !!outcome; }), 1);
