@@ -116,10 +116,11 @@ void MemberSelector::finish_probe(size_t healthy_index) {
 // A slow probe and then a quick one mean that an election has ended, not that etcd is slow.
 Detached MemberSelector::abort_lost_operations() {
   const uint64_t last_lost_operation_id = operation_count_;
-  co_await scheduler_.sleep_for(get_threshold());
+  co_await scheduler_.sleep_for(get_slow_call_threshold(count_nodes_()));
 
   const Status status = co_await send_probe_(member_index_, kQuickProbeTimeout);
   if (!status) co_return;
+  record_answer(scheduler_.now());
   attempt_timeouts_.fill(kMinAttemptTimeout);
   abort_operations(last_lost_operation_id);
 }

@@ -39,6 +39,11 @@ Future<Result<pb::RoomState>> RoomAdmission::admit_room(const pb::RoomSettings& 
                                                         const std::string& idempotency_key,
                                                         Duration elapsed, bool is_overloaded) {
   const Time now = environment_.scheduler.now();
+  if (is_overloaded && !idempotency_key.empty() && !shed_lookup_limit_.try_consume(now)) {
+    return make_ready_future<Result<pb::RoomState>>(
+        Error{ErrorCode::kRateLimited,
+              "the control plane is overloaded: repeat the request with its Idempotency-Key"});
+  }
   // An attempt that starts after the caller's second creates no room, but returns an existing one.
   const Duration timeout = elapsed < kHedgedAdmissionTimeout
                                ? std::min(kAdmissionTimeout, kHedgedAdmissionTimeout - elapsed)
@@ -72,12 +77,6 @@ void RoomAdmission::answer_request(const Request& request, Result<pb::RoomState>
 }
 
 Detached RoomAdmission::shed_request(std::shared_ptr<Request> request, const char* reason) {
-  if (request->offer->has_key_claim() &&
-      !shed_lookup_limit_.try_consume(environment_.scheduler.now())) {
-    co_return request->answer.resolve(
-        Error{ErrorCode::kRateLimited,
-              "the control plane is overloaded: repeat the request with its Idempotency-Key"});
-  }
   co_await return_earlier_room(request);
   if (!request->is_key_used) answer_request(*request, Error{ErrorCode::kNoCapacity, reason});
 }
