@@ -40,3 +40,6 @@ These were rejected on paper.
 ## Evidence
 
 Spin finds no error in seven configurations of up to 1.1 million states, and finds all 19 planted faults, in about 40 s of CPU.
+
+The random test now also rolls back all disks, expires states, gives single replicas chunks, and ends with no frame and no state on any store. Seeds 100001 to 110000 lost nothing
+and brought nothing back (simulated), as did 200001 to 201500 on later code. Seed 100147 failed the last check, because a state on one old disk waited for the next comparison; the test now waits for that.

@@ -5,6 +5,7 @@ import hashlib
 import json
 import re
 import shutil
+import signal
 import struct
 import tarfile
 from pathlib import Path
@@ -121,6 +122,27 @@ def test_take_moves_accepts_an_upload_and_is_restored(sandbox, new_cluster, mini
     cluster.api.call("DELETE", f"/v1/takes/{room.take_id}")
     assert cluster.api.get_final_response("GET", f"/v1/takes/{room.take_id}").status == 404
     assert not any("member-" in key and "tombstone" not in key for key in minio.list_keys())
+
+
+def test_move_survives_kills_of_the_coordinator_and_of_the_object_store(new_cluster, minio):
+    cluster = new_cluster.start()
+    take_ids = [cluster.create_room().record_take()["take_id"] for _ in range(2)]
+    answers = read_answers(cluster, take_ids)
+    cluster.settings["coordinator"] = minio.get_settings()
+    # Each process is killed as soon as the bucket has the next kind of file.
+    for pattern in ("identity.json", "times/*/*", "takes/*/*/*.opus", "takes/*/*/revision-*"):
+        cluster.restart_node("coordinator-0", signal.SIGKILL)
+        wait_until(lambda: any((minio.directory / "takes/archive").glob(pattern)), pattern,
+                   interval_s=0.001)
+        minio.process.kill()
+        cluster.restart_node("coordinator-0", signal.SIGKILL)
+        minio.restart()
+    restart_coordinator(cluster, minio.get_settings())
+    wait_until(lambda: sum("/revision-" in key for key in minio.list_keys()) == 2, "both copies")
+    assert run_verification(cluster).exit_status == 0
+    assert read_answers(cluster, take_ids) == answers
+    replace_cluster(cluster)
+    assert read_answers(cluster, take_ids) == answers
 
 
 def test_takes_stay_on_the_stores_while_the_bucket_is_unusable(new_cluster, minio):

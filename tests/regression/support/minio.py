@@ -14,13 +14,21 @@ class Minio:
         self.sandbox = sandbox
         self.url = f"http://127.0.0.1:{PORT}/takes"
         self.directory = sandbox.directory / "minio"
-        self.process = sandbox.start_process(
+        self._start_server()
+        self.send_request("PUT", "")
+
+    def restart(self):
+        self.process.kill()
+        self.process.wait()
+        self._start_server()
+
+    def _start_server(self):
+        self.process = self.sandbox.start_process(
             "minio", ["minio", "server", "--address", f"127.0.0.1:{PORT}", self.directory],
             {"MINIO_ROOT_USER": USER, "MINIO_ROOT_PASSWORD": PASSWORD, "MINIO_BROWSER": "off",
              "MINIO_UPDATE": "off", "GOMAXPROCS": "2"})
         health_url = f"http://127.0.0.1:{PORT}/minio/health/cluster"
         wait_until(lambda: send_request(health_url).status == 200, "the start of MinIO")
-        self.send_request("PUT", "")
 
     def get_settings(self, password=PASSWORD):
         """Returns those of a coordinator that moves a complete take at once."""
