@@ -91,9 +91,10 @@ size_t run_workload(ClusterClients& clients, BenchmarkCluster* cluster, Workload
     phase.start_time += start_time.time_since_epoch();
     phase.end_time += start_time.time_since_epoch();
   }
+  // A thread that is saturated delays the settlements, and its timeouts look like the cluster's.
   std::vector<std::jthread> threads(
       std::min(platform::get_allowed_cores().size(),
-               static_cast<size_t>(std::ceil(workload.get_equivalent_room_count() / 40'000))));
+               static_cast<size_t>(std::ceil(workload.get_equivalent_room_count() / 10'000))));
   for (size_t index = 0; index < threads.size(); ++index) {
     threads[index] = std::jthread(generate_load, std::cref(clients), std::ref(latencies),
                                   std::ref(takes), std::cref(workload), index, threads.size());

@@ -67,7 +67,7 @@ double measure_command_latency_ms(int idle_node_count, int seed) {
       .failover_command_latency.get_percentile_ms(1);
 }
 
-TEST(SlowControlPlaneLimitTest, ProbesSustainTheOverloadOfAWaveOfStops) {
+TEST(SlowControlPlaneLimitTest, WaveOfStopsOnASlowEtcd) {
   const double latency_ms = measure_finish_latency_ms(100, 4ms);
   std::cout << "latency: " << latency_ms << " ms\n";
   EXPECT_LE(latency_ms, kMaxFinishLatencyMs);

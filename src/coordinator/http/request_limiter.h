@@ -24,8 +24,8 @@ class RequestLimiter {
   static constexpr Duration kBurstQueueTimeout = 2500ms;
   static constexpr Duration kOverloadQueueTimeout = 100ms;
   static constexpr Duration kSheddingHoldTime = 1s;
-  /// Below the delay after which clients hedge.
-  static constexpr Duration kBacklogAge = 200ms;
+  /// Longer than a garbage collection of etcd, and below the delay after which clients hedge.
+  static constexpr Duration kBacklogAge = 350ms;
 
   RequestLimiter(Scheduler& scheduler, size_t max_request_count)
       : scheduler_(scheduler), permits_(scheduler, max_request_count) {}
