@@ -50,10 +50,14 @@ class Exchange : public std::enable_shared_from_this<Exchange> {
     stream_ = *stream;
     stream_->set_deadline(deadline);
     using enum HttpParser::Kind;
-    parser_.start_message(request.method == "HEAD" ? kResponseToHead : kResponse, max_body_bytes);
+    const HttpParser::Kind kind = request.method == "HEAD" ? kResponseToHead : kResponse;
     Status status = co_await stream_->write_all(*header + request.body);
     HttpParser::Message& message = parser_.get_message();
-    while (status && !message.has_headers) status = co_await parser_.read_input(*stream_);
+    // Any number of interim responses, with a status of 1xx, can precede the final one.
+    do {
+      parser_.start_message(kind, max_body_bytes);
+      while (status && !message.has_headers) status = co_await parser_.read_input(*stream_);
+    } while (status && message.status / 100 == 1);
     if (!status) co_return describe_failure(status);
     co_return http::Response{.status = message.status, .headers = std::move(message.headers)};
   }

@@ -101,6 +101,15 @@ TEST_P(HttpTest, CarriesRequestsOverOneConnection) {
   EXPECT_THAT(exchange_bytes("GET / HTTP/1.1\r\n\r\n", "}}"), StartsWith("HTTP/1.1 503"));
 }
 
+TEST_P(HttpTest, ClientSkipsAnInterimResponse) {
+  // The server answers the header with 100, because its first read cannot have all of this body.
+  const std::string body(options.max_body_bytes, 'x');
+  const auto response = send_request({"POST", "/first", {{"expect", "100-continue"}}, body});
+  ASSERT_TRUE(response) << response.error().message;
+  EXPECT_EQ(response->status, 201);
+  EXPECT_TRUE(send_request({"GET", "/second"})->body == "/second");
+}
+
 TEST_P(HttpTest, StreamsAnAudioBodyWhateverTheCaseOfItsType) {
   handler = [](const http::Request& request) {
     return make_ready_future(http::Response{.body = request.body_reader ? "streamed" : "buffered"});
