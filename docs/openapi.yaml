@@ -1318,6 +1318,15 @@ components:
         abandoned_tick:
           type: integer
           description: The room lost its mixers and members after this tick. Only saved frames extend the take past it.
+        listeners:
+          type: array
+          description: The links of a finished take's listeners. Empty for a share link.
+          items:
+            type: object
+            properties:
+              member_id: {type: integer}
+              frame_count: {type: integer, description: The duration that the link report covers.}
+              link: {$ref: "#/components/schemas/LinkReport"}
     Participant:
       type: object
       required: [member_id, user_id, name, is_complete]

@@ -1,6 +1,7 @@
 #include "mixer/take_links.h"
 
 #include <algorithm>
+#include <set>
 
 #include "mixer/commands/room_record.h"
 #include "mixer/link_report.h"
@@ -68,20 +69,25 @@ void TakeLinks::record_snapshot(const pb::RoomRecord& record, const RoomSnapshot
       baseline.link.clear_longest_gap_ms();
     }
     const pb::LinkReport link = make_link_report(seat);
-    if (is_counted && member.role() != pb::ROLE_LISTENER) {
-      pb::LinkShare& share = get_share(take_number, member.id(), source_id_);
-      *share.mutable_link() = add_counters(subtract_counters(link, baseline.link), share.link());
-      share.set_version(share.version() + 1);
+    const bool is_listener = member.role() == pb::ROLE_LISTENER;
+    if (pb::LinkShare* share =
+            is_counted ? get_share(take_number, member.id(), is_listener, source_id_) : nullptr) {
+      *share->mutable_link() = add_counters(subtract_counters(link, baseline.link), share->link());
+      if (is_listener && tick > baseline.tick.value_or(tick))
+        share->set_frame_count(share->frame_count() + tick - *baseline.tick);
+      share->set_version(share->version() + 1);
       has_unexported_change_ = true;
     }
+    baseline.tick = is_primary ? std::optional(tick) : std::nullopt;
     baseline.link = link;
   }
 }
 
 void TakeLinks::merge_shares(const Shares& shares) {
   for (const pb::LinkShare& share : shares) {
-    pb::LinkShare& known = get_share(share.take_number(), share.member_id(), share.source_id());
-    if (share.version() > known.version()) known = share;
+    pb::LinkShare* known =
+        get_share(share.take_number(), share.member_id(), share.is_listener(), share.source_id());
+    if (known != nullptr && share.version() > known->version()) *known = share;
   }
 }
 
@@ -92,34 +98,59 @@ const std::vector<pb::LinkShare>& TakeLinks::export_shares() {
 
 pb::TakeDescription TakeLinks::describe_take(pb::TakeDescription take) const {
   for (pb::Participant& participant : *take.mutable_participants()) {
-    // The delays and the drift are those of the mixer that served the participant longest.
-    uint32_t max_version = 0;
-    bool is_partial = false;
-    for (const pb::LinkShare& share : shares_) {
-      if (share.take_number() != take.number() || share.member_id() != participant.member_id())
-        continue;
-      pb::LinkReport& total = *participant.mutable_link();
-      total = share.version() > max_version ? add_counters(share.link(), total)
-                                            : add_counters(total, share.link());
-      max_version = std::max(max_version, share.version());
-      is_partial |= share.source_id() != source_id_;
-      total.set_is_partial(is_partial);
-    }
+    if (const auto total = sum_shares(take.number(), participant.member_id(), false))
+      *participant.mutable_link() = total->link();
+  }
+  std::set<MemberId> member_ids;
+  for (const pb::LinkShare& share : shares_) member_ids.insert(share.member_id());
+  for (const MemberId member_id : member_ids) {
+    const auto total = sum_shares(take.number(), member_id, true);
+    if (!total) continue;
+    pb::ListenerLink& listener = *take.add_listeners();
+    listener.set_member_id(member_id);
+    listener.set_frame_count(total->frame_count());
+    *listener.mutable_link() = total->link();
   }
   return take;
 }
 
-pb::LinkShare& TakeLinks::get_share(uint32_t take_number, MemberId member_id, uint64_t source_id) {
-  for (pb::LinkShare& share : shares_) {
-    if (share.take_number() == take_number && share.member_id() == member_id &&
-        share.source_id() == source_id)
-      return share;
+std::optional<pb::LinkShare> TakeLinks::sum_shares(uint32_t take_number, MemberId member_id,
+                                                   bool is_listener) const {
+  std::optional<pb::LinkShare> total;
+  for (const pb::LinkShare& share : shares_) {
+    if (share.take_number() != take_number || share.member_id() != member_id ||
+        share.is_listener() != is_listener)
+      continue;
+    if (!total) total.emplace();
+    pb::LinkReport& link = *total->mutable_link();
+    const bool is_partial = link.is_partial() || share.source_id() != source_id_;
+    // The delays and the drift are those of the mixer that served the member longest.
+    link = share.version() > total->version() ? add_counters(share.link(), link)
+                                              : add_counters(link, share.link());
+    link.set_is_partial(is_partial);
+    total->set_version(std::max(total->version(), share.version()));
+    total->set_frame_count(total->frame_count() + share.frame_count());
   }
+  return total;
+}
+
+pb::LinkShare* TakeLinks::get_share(uint32_t take_number, MemberId member_id, bool is_listener,
+                                    uint64_t source_id) {
+  int listener_share_count = 0;
+  for (pb::LinkShare& share : shares_) {
+    if (share.take_number() != take_number || share.is_listener() != is_listener ||
+        share.source_id() != source_id)
+      continue;
+    if (share.member_id() == member_id) return &share;
+    listener_share_count += static_cast<int>(is_listener);
+  }
+  if (listener_share_count == kMaxListenerShareCount) return nullptr;
   pb::LinkShare& share = shares_.emplace_back();
   share.set_take_number(take_number);
   share.set_member_id(member_id);
+  share.set_is_listener(is_listener);
   share.set_source_id(source_id);
-  return share;
+  return &share;
 }
 
 }  // namespace cuckoo::mixer

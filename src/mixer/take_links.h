@@ -10,6 +10,9 @@ class TakeLinks {
  public:
   using Shares = google::protobuf::RepeatedPtrField<pb::LinkShare>;
 
+  /// Per take and primary, because any number of listeners can join and leave.
+  static constexpr int kMaxListenerShareCount = 32;
+
   explicit TakeLinks(uint64_t source_id) : source_id_(source_id) {}
 
   /// Adds what the seats have counted since the last snapshot, if `is_primary`.
@@ -21,17 +24,24 @@ class TakeLinks {
   [[nodiscard]] bool has_unexported_change() const { return has_unexported_change_; }
   /// Returns every share, until the next change.
   const std::vector<pb::LinkShare>& export_shares();
-  /// Returns `take` with its participants' link reports.
+  /// Returns `take` with its participants' and listeners' link reports.
   [[nodiscard]] pb::TakeDescription describe_take(pb::TakeDescription take) const;
 
  private:
   struct Baseline {
     uint32_t take_number = 0;
     MemberId member_id = 0;
+    /// Of the last snapshot, if this mixer was the primary then.
+    std::optional<Tick> tick;
     pb::LinkReport link;
   };
 
-  pb::LinkShare& get_share(uint32_t take_number, MemberId member_id, uint64_t source_id);
+  /// Adds the share if it is new. Returns null if that would exceed kMaxListenerShareCount.
+  pb::LinkShare* get_share(uint32_t take_number, MemberId member_id, bool is_listener,
+                           uint64_t source_id);
+  /// Returns the sum of the member's shares, or nothing if there are none.
+  [[nodiscard]] std::optional<pb::LinkShare> sum_shares(uint32_t take_number, MemberId member_id,
+                                                        bool is_listener) const;
 
   const uint64_t source_id_;
   std::array<Baseline, kMaxSeats> baselines_;

@@ -274,11 +274,11 @@ Future<Result<pb::RoomState>> MixerCluster::offer_room(RoomId room_id, uint32_t 
 }
 
 TestSinger& MixerCluster::add_singer(RoomId room_id, const std::string& user_id,
-                                     const std::string& host) {
+                                     const std::string& host, pb::Role role) {
   pb::TicketClaims claims;
   claims.set_room_id(room_id);
   claims.set_user_id(user_id);
-  claims.set_role(pb::ROLE_SINGER);
+  claims.set_role(role);
   TestSinger& singer = singers_.emplace_back(*this, claims, host.empty() ? user_id : host);
   run_for(500ms);
   return singer;

@@ -124,7 +124,8 @@ class MixerCluster {
   Future<Result<pb::RoomState>> offer_room(RoomId room_id, uint32_t seat_count, size_t mixer_index);
   Result<pb::RoomState> create_room(RoomId room_id, uint32_t seat_count, size_t mixer_index = 0);
   /// Starts a singer and lets it join. Its host is named like the user, unless `host` is given.
-  TestSinger& add_singer(RoomId room_id, const std::string& user_id, const std::string& host = "");
+  TestSinger& add_singer(RoomId room_id, const std::string& user_id, const std::string& host = "",
+                         pb::Role role = pb::ROLE_SINGER);
   /// Sends the command as the app's backend, retrying until it is applied or rejected.
   Future<Result<pb::RoomEvent>> send_command(RoomId room_id, pb::Command command);
   Result<pb::RoomEvent> apply_command(RoomId room_id, const pb::Command& command);

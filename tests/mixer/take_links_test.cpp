@@ -1,3 +1,5 @@
+#include "mixer/take_links.h"
+
 #include <gtest/gtest.h>
 
 #include "tests/mixer/mixer_fixture.h"
@@ -33,6 +35,41 @@ TEST(TakeLinksTest, FiguresCoverEveryPrimaryOfTheTake) {
   // The take has 2,500 frames, and each crash loses the count of at most 1.25 s.
   EXPECT_GT(participants.at(1).link().mixed_frames(), 2300);
   EXPECT_LT(participants.at(1).link().mixed_frames(), 2520);
+}
+
+TEST(TakeLinksTest, ListenersFiguresCoverItsTimeInTheTakeAndNameNoUser) {
+  constexpr RoomId kRoomId = 7;
+  MixerCluster cluster(3);
+  ASSERT_TRUE(cluster.create_room(kRoomId, 4));
+  cluster.add_singer(kRoomId, "ana");
+  ASSERT_TRUE(cluster.apply_command(kRoomId, make_command(pb::COMMAND_PLAY)));
+  cluster.run_for(10s);
+  cluster.add_singer(kRoomId, "listener-id", "", pb::ROLE_LISTENER);
+  cluster.run_for(10s);
+  cluster.get_placed_mixer(kRoomId, 0).node.process.kill();
+  cluster.run_for(10s);
+  ASSERT_TRUE(cluster.apply_command(kRoomId, make_command(pb::COMMAND_STOP)));
+  cluster.run_for(5s);
+
+  const pb::TakeDescription& take = cluster.sealed_takes.at(0);
+  EXPECT_EQ(take.participants_size(), 1);
+  ASSERT_EQ(take.listeners_size(), 1);
+  const pb::ListenerLink& listener = take.listeners(0);
+  EXPECT_NEAR(listener.frame_count(), 1000, 75);
+  EXPECT_TRUE(listener.link().is_partial());
+  EXPECT_EQ(take.SerializeAsString().find("listener-id"), std::string::npos);
+}
+
+TEST(TakeLinksTest, ListenersBeyondTheLimitHaveNoFigures) {
+  mixer::TakeLinks::Shares shares;
+  for (MemberId member_id = 1; member_id <= 100; ++member_id) {
+    pb::LinkShare& share = *shares.Add();
+    share.set_member_id(member_id);
+    share.set_is_listener(true);
+  }
+  mixer::TakeLinks links(1);
+  links.merge_shares(shares);
+  EXPECT_EQ(links.describe_take({}).listeners_size(), mixer::TakeLinks::kMaxListenerShareCount);
 }
 
 /// A singer has a gap of about 20 frames, and the primary crashes `crash_delay` after its end.

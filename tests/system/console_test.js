@@ -174,6 +174,8 @@ async function checkTakeOfClosedRoom({ page, cluster, take }) {
   assert.equal(lossy.gapMs, description.participants[1].link.longest_gap_ms);
   // Each hears the other after both one-way delays and a frame, at the earliest.
   assert.ok(far.roundTripMs >= 190 && Math.min(near.lagMs, far.lagMs) >= 10 + 95 + 20);
+  const listener = await readCells(`Member ${description.listeners[0].member_id}`);
+  assert.match(listener.link, /downlink loss/);
   assert.equal(await page.locator("#view img").count(), 0);
   await saveScreenshot(page, "take");
 

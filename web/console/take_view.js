@@ -15,6 +15,7 @@ const LIVE_COLUMNS = [
   "Downlink",
   "Longest gap",
 ];
+const LISTENER_COLUMNS = ["Listener", "Link", "Lag", "Round trip", "Downlink", "Listened"];
 const RECORDING_COLUMNS = ["Singer", "Recording", "Saved", "Gaps"];
 const FRAME_DURATION_US = 1e6 / FRAMES_PER_SECOND;
 const MAX_LISTED_GAP_COUNT = 3;
@@ -38,6 +39,49 @@ function renderSinger({ name, user_id: userId }) {
   return createElement("span", {}, createElement("bdi", {}, name), components.renderNote(link));
 }
 
+/** @param {LinkReport} link */
+function hasClientReport(link) {
+  return link.round_trip_us !== 0 || link.playout_delay_us !== 0;
+}
+
+/**
+ * Returns the cells "Link", "Lag" and "Round trip".
+ * @param {number} memberId
+ * @param {LinkReport} link
+ * @param {ReturnType<typeof computePercentages>} percentages
+ * @param {Take} take
+ */
+function renderLinkCells(memberId, link, percentages, take) {
+  const otherUplinksUs = take.description.participants
+    .filter((other) => other.member_id !== memberId)
+    .map((other) => other.link?.uplink_delay_us ?? 0);
+  const lagUs = Math.max(0, ...otherUplinksUs) + FRAME_DURATION_US + link.playout_delay_us;
+  return [
+    createElement(
+      "span",
+      {},
+      components.renderBadge(...diagnoseLink(link, percentages)),
+      link.is_partial ? components.renderNote("across a failover") : "",
+    ),
+    hasClientReport(link) ? formatDelay(lagUs) : "unknown",
+    hasClientReport(link) ? formatDelay(link.round_trip_us) : "unknown",
+  ];
+}
+
+/**
+ * @param {ListenerLink} listener
+ * @param {Take} take
+ */
+function renderListenerCells({ member_id: memberId, frame_count: frameCount, link }, take) {
+  const percentages = computePercentages(link, frameCount);
+  return [
+    `Member ${memberId}`,
+    ...renderLinkCells(memberId, link, percentages, take),
+    hasClientReport(link) ? renderPercent(percentages.downlink) : "unknown",
+    formatSeconds(frameCount),
+  ];
+}
+
 /**
  * @param {Participant} participant
  * @param {Take} take
@@ -51,25 +95,13 @@ function renderLiveCells(participant, take) {
   // A muted singer sends no frame, and still plays the mix.
   const playedCount = link.mixed_frames + link.concealed_frames || take.frame_count;
   const percentages = computePercentages(link, playedCount);
-  const otherUplinksUs = take.description.participants
-    .filter((other) => other !== participant)
-    .map((other) => other.link?.uplink_delay_us ?? 0);
-  const lagUs = Math.max(0, ...otherUplinksUs) + FRAME_DURATION_US + link.playout_delay_us;
-  const hasClientReport = link.round_trip_us !== 0 || link.playout_delay_us !== 0;
   const gapSeverity = components.classifyValue(link.longest_gap_ms, 100, 300);
   return [
     renderSinger(participant),
-    createElement(
-      "span",
-      {},
-      components.renderBadge(...diagnoseLink(link, percentages)),
-      link.is_partial ? components.renderNote("across a failover") : "",
-    ),
-    hasClientReport ? formatDelay(lagUs) : "unknown",
-    hasClientReport ? formatDelay(link.round_trip_us) : "unknown",
+    ...renderLinkCells(participant.member_id, link, percentages, take),
     renderPercent(percentages.lost),
     renderPercent(percentages.late),
-    hasClientReport ? renderPercent(percentages.downlink) : "unknown",
+    hasClientReport(link) ? renderPercent(percentages.downlink) : "unknown",
     createElement(
       "span",
       { class: gapSeverity === "good" ? "" : gapSeverity },
@@ -139,7 +171,7 @@ function renderTakeStatistics(take) {
 /** @param {Take} take */
 function renderTake(take) {
   const { renderHeading, renderTable } = components;
-  const { participants, is_interrupted: isInterrupted } = take.description;
+  const { participants, listeners = [], is_interrupted: isInterrupted } = take.description;
   const summary = [
     components.renderTitle(`Take ${take.take_id}`, renderTakeBadge(take), renderShareButton(take)),
     isInterrupted
@@ -163,6 +195,13 @@ function renderTake(take) {
       participants.map((entry) => renderLiveCells(entry, take)),
       emptyText,
     ),
+    listeners.length === 0
+      ? ""
+      : renderTable(
+          LISTENER_COLUMNS,
+          listeners.map((entry) => renderListenerCells(entry, take)),
+          "",
+        ),
     renderHeading("Recording", "gaps include mutes, and the time before a join"),
     renderTable(
       RECORDING_COLUMNS,

@@ -110,6 +110,12 @@ interface Participant {
   link?: LinkReport | null;
 }
 
+interface ListenerLink {
+  member_id: number;
+  frame_count: number;
+  link: LinkReport;
+}
+
 interface Take {
   take_id: string;
   revision: number;
@@ -124,6 +130,7 @@ interface Take {
     song?: { id: string } | null;
     started_unix_ms: number;
     participants: Participant[];
+    listeners?: ListenerLink[];
   };
 }
 

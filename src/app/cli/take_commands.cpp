@@ -31,6 +31,19 @@ void print_passes(const api::Take& take) {
   print_table(rows);
 }
 
+void print_listeners(const pb::TakeDescription& description) {
+  if (description.listeners().empty()) return;
+  Table rows = {{}, {"LISTENER", "FRAMES", "ROUND TRIP", "PLAYOUT", "CONCEALED MIXES"}};
+  for (const pb::ListenerLink& listener : description.listeners()) {
+    const pb::LinkReport& link = listener.link();
+    rows.push_back({std::to_string(listener.member_id()), std::to_string(listener.frame_count()),
+                    fmt::format("{} ms", link.round_trip_us() / 1000),
+                    fmt::format("{} ms", link.playout_delay_us() / 1000),
+                    std::to_string(link.playout_concealed_frames())});
+  }
+  print_table(rows);
+}
+
 void print_take(const api::Take& take) {
   const pb::TakeDescription& description = take.description();
   Table rows = {{"take", take.take_id()},
@@ -67,6 +80,7 @@ void print_take(const api::Take& take) {
                     format_reported(link.longest_gap_ms(), "ms"), quote_text(participant.name())});
   }
   print_table(rows);
+  print_listeners(description);
   for (const api::Stem& stem : take.stems()) {
     if (!stem.has_unverified_timing_from()) continue;
     const api::FramePosition& position = stem.unverified_timing_from();

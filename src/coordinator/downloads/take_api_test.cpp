@@ -351,6 +351,19 @@ TEST_F(TakeApiTest, LinkHidesANameThatDefaultedToTheUserId) {
   EXPECT_EQ(take->description().participants(1).name(), "user-2");
 }
 
+TEST_F(TakeApiTest, OnlyTheApiKeyReadsTheListeners) {
+  cluster.append_range({kRoomId, 1}, 0, 10);
+  ASSERT_TRUE(cluster.wait_until_saved());
+  pb::TakeDescription description = store::make_description({kRoomId, 1}, 10);
+  description.add_listeners()->set_member_id(9);
+  cluster.wait_for(cluster.start_seal(description));
+  const std::string query =
+      "?token=" + call_api<api::Link>("POST", get_take_path(1) + "/links")->token();
+  EXPECT_EQ(call_api<api::Take>("GET", get_take_path(1))->description().listeners_size(), 1);
+  const auto take = call_api<api::Take>("GET", get_take_path(1) + query, "");
+  EXPECT_EQ(take->description().listeners_size(), 0);
+}
+
 TEST_F(TakeApiTest, LinkReadsItsTakeWithoutUserIdsAndChangesNothing) {
   finish_take(1);
   finish_take(5);

@@ -150,6 +150,7 @@ api::Take make_finished_take_view(const pb::Manifest& manifest) {
 }
 
 void redact_for_link(pb::TakeDescription& description) {
+  description.clear_listeners();
   for (int number = 0; pb::Participant & participant : *description.mutable_participants()) {
     ++number;
     if (!participant.is_name_public() && !participant.user_id().empty() &&
