@@ -42,3 +42,11 @@ A real S3 bucket and a remote receiver were not measured. In the simulator, 100 
 - **A sender without a route to the receiver** kept its session for ever, because it could still write the cursor. It now yields after 2 minutes without a response.
 - **Dropping events while the bucket fails** never ended in a test whose limit was below one object, because no move was tried again. The real limit is 600 objects above that.
 - A simulated outage of 25 hours passed, but took 39 s. The test now runs one minute of each hour, and steps the wall clocks.
+- **The newest event's time then stopped all expiry in a cluster without new events,** so an erased id could stay in an object for ever. That time now advances with the indexer's monotonic clock.
+- **An object that was lost after the window had read it** caused one `events_lost` for each of its events. It is now one gap.
+- **A receiver that sent `103 Early Hints` before its 200** got every event again and again, because the HTTP client took the interim response for the final one.
+
+## Tests on real processes
+
+With three coordinators and 12 rooms, a receiver that failed 3% of its requests got all 1,602 events in order, with 78 repeats, through a kill and a pause of the sender, a kill of all etcd members and a kill of a mixer.
+With 700,000 events in the log, the object store's directory was removed and the sender killed. Nothing was sent meanwhile; afterwards all 2,800 events of the endpoint's type arrived in order, without the erased user's id.

@@ -57,8 +57,8 @@ def test_events_outlast_the_receiver_and_the_sender(sandbox, new_cluster):
     secret, target = make_secret(), "/events/?key=a%20b"
     add_endpoint(new_cluster, "app", [make_secret(), secret], url=RECEIVER_URL + target)
     certificate_path = start_nginx(sandbox, f"127.0.0.1:{UNUSED_PORT}")
-    add_endpoint(new_cluster, "takes", [secret], url=f"{BASE_URL}/", types=["take_finished"],
-                 ca_file=str(certificate_path))
+    add_endpoint(new_cluster, "takes", [secret], url=f"{BASE_URL}/",
+                 types=["take_finished", "events_lost"], ca_file=str(certificate_path))
     add_endpoint(new_cluster, "untrusted", [secret], url=f"{BASE_URL}/untrusted")
     for name in ("redirect", "silent"):
         add_endpoint(new_cluster, name, [secret], url=f"{RECEIVER_URL}/{name}")

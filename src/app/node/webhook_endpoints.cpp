@@ -17,7 +17,8 @@ Result<coordinator::WebhookEndpoint> create_webhook_endpoint(platform::EventLoop
     if (!secret) return config::make_webhook_error(config, "secret_file", secret.error().message);
     endpoint.secrets.push_back(*secret);
   }
-  std::map<std::string, api::EventType> types;
+  // Both of these are always sent, so naming either selects no other type.
+  std::map<std::string, api::EventType> types{{"events_lost", api::EVENT_HISTORY_UNVERIFIED}};
   for (int index = 1; index < api::EventType_descriptor()->value_count(); ++index) {
     const auto& value = *api::EventType_descriptor()->value(index);
     types[api::format_enum(value)] = static_cast<api::EventType>(value.number());

@@ -55,6 +55,15 @@ TEST_F(EventArchiveTest, EventsLeaveEtcdAndStayReadableForTheRetention) {
   EXPECT_EQ(count_keys(cluster::kEventArchivePrefix) + bucket_.objects.size(), 0);
 }
 
+TEST_F(EventArchiveTest, ObjectsExpireWithoutNewEvents) {
+  add_archived_load(3000, "ana");
+  advance_wall_clocks(EventArchive::kRetention - 1min);
+  world_.run_for(30s);
+  EXPECT_EQ(count_keys(cluster::kEventArchivePrefix), 1);
+  world_.run_for(40s);
+  EXPECT_EQ(count_keys(cluster::kEventArchivePrefix), 0);
+}
+
 TEST_F(EventArchiveTest, WrongClocksOfTheIndexersExpireNothing) {
   for (const Duration step : {-100h, 100h, 100h}) {
     for (const auto& node : nodes_) node->node.process.jump_wall_clock(step);

@@ -58,6 +58,8 @@ class EventFeed {
   Future<Result<pb::EventBatch>> read_batch(cluster::Revision revision, uint64_t batch_id);
   /// No event up to this revision is retained.
   [[nodiscard]] cluster::Revision get_oldest_revision() const;
+  /// Returns the object with the events after `revision`, or null if they are in etcd or lost.
+  [[nodiscard]] const pb::EventObject* find_object(cluster::Revision revision) const;
 
  private:
   struct Cursor {
@@ -74,8 +76,6 @@ class EventFeed {
   /// True if the cursor is from a history that etcd does not have.
   [[nodiscard]] bool is_foreign(const Cursor& cursor) const;
   [[nodiscard]] bool is_retained(const Cursor& cursor) const;
-  /// Returns the object with the events after `revision`, or null if they are in etcd or lost.
-  [[nodiscard]] const pb::EventObject* find_object(cluster::Revision revision) const;
   /// Loads find_object(revision), and then waits for the barrier of `scope`, if that is set. The
   /// result is null if there is no such object or it is lost, and is valid until the next change.
   Future<Result<EventArchive::Content>> prepare_read(cluster::Revision revision,
@@ -100,7 +100,7 @@ class EventFeed {
   Future<std::vector<cluster::Transaction>> plan_log_maintenance();
   Future<std::vector<cluster::Transaction>> plan_archive_maintenance();
   /// The objects from before the result have expired.
-  [[nodiscard]] WallTime get_expiry_time() const;
+  [[nodiscard]] WallTime compute_expiry_time();
   Detached sweep_archive();
   Detached compact_history();
 
@@ -112,6 +112,9 @@ class EventFeed {
   EventArchiveIndex archive_index_;
   std::optional<EventArchive> archive_;
   bool is_archive_failing_ = false;
+  /// The time of the newest batch by its writer's clock, and when this node first read that time.
+  int64_t last_batch_unix_ms_ = 0;
+  Time last_batch_read_time_;
   IndexBarrier barrier_;
   std::string incarnation_;
   cluster::Revision end_revision_ = 0;

@@ -70,7 +70,7 @@ Future<std::vector<cluster::Transaction>> EventFeed::plan_log_maintenance() {
       (is_archive_failing_ && log_.get_event_count() > kMaxCapacityFactor * capacity_)) {
     if (auto trim = log_.plan_trim()) transactions.push_back(std::move(*trim));
   }
-  if (auto update = archive_index_.plan_maintenance(get_expiry_time()))
+  if (auto update = archive_index_.plan_maintenance(compute_expiry_time()))
     transactions.push_back(std::move(*update));
   co_return transactions;
 }
@@ -99,11 +99,15 @@ Future<std::vector<cluster::Transaction>> EventFeed::plan_archive_maintenance() 
   co_return transactions;
 }
 
-// Two machines' clocks must agree, so that one which is ahead deletes nothing.
-WallTime EventFeed::get_expiry_time() const {
-  const int64_t unix_ms =
-      std::min(to_unix_ms(environment_.scheduler.get_wall_time()), log_.get_last_unix_ms());
-  return WallTime(unix_ms * 1ms) - EventArchive::kRetention;
+// Two machines' clocks must agree, so that one which is ahead deletes nothing. The monotonic clock
+// advances the writer's time, so that objects also expire without new events.
+WallTime EventFeed::compute_expiry_time() {
+  const Scheduler& scheduler = environment_.scheduler;
+  const int64_t unix_ms = log_.get_last_unix_ms();
+  if (std::exchange(last_batch_unix_ms_, unix_ms) != unix_ms)
+    last_batch_read_time_ = scheduler.now();
+  const WallTime writer_time = WallTime(unix_ms * 1ms) + (scheduler.now() - last_batch_read_time_);
+  return std::min(scheduler.get_wall_time(), writer_time) - EventArchive::kRetention;
 }
 
 Detached EventFeed::sweep_archive() {
@@ -113,7 +117,7 @@ Detached EventFeed::sweep_archive() {
     archive_->clear_cache();
     // A log below its capacity has objects only from before a recovery. Requests are billed.
     if (is_first_indexer() && (log_.get_event_count() >= capacity_ || round % 60 == 0))
-      co_await archive_->delete_objects_before(get_expiry_time());
+      co_await archive_->delete_objects_before(compute_expiry_time());
   }
 }
 

@@ -147,7 +147,11 @@ Detached WebhookSender::deliver_first_event(SessionPointer session, RoomId room_
       co_await feed_.read_batch(position.revision, position.batch_id);
   if (!is_current(session)) co_return;
   bool is_finished = batch.has_error(ErrorCode::kNotFound);
-  if (is_finished) record_gap(*session, position.revision);
+  if (is_finished) {
+    const pb::EventObject* object = feed_.find_object(position.revision - 1);
+    if (object == nullptr || session->lost_object_names.insert(object->name()).second)
+      record_gap(*session, position.revision);
+  }
   if (batch) {
     const WebhookMessage message = make_event_message(
         session->incarnation, *batch, position.event_index, scheduler_.get_wall_time());

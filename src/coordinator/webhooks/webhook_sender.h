@@ -63,6 +63,8 @@ class WebhookSender {
     cluster::Revision lost_revision = 0;
     /// The receiver knows that the events up to this revision are lost.
     cluster::Revision reported_revision = 0;
+    /// The objects that were lost after the window had read them. Each is one gap.
+    std::set<std::string> lost_object_names;
   };
   using SessionPointer = std::shared_ptr<Session>;
 

@@ -156,6 +156,19 @@ TEST_F(WebhookTest, MissingObjectIsReportedAndLaterObjectsAreDelivered) {
   EXPECT_EQ(receiver_.event_count, 8000 - 2400);
 }
 
+TEST_F(WebhookTest, ObjectThatIsLostWhileItsEventsWaitIsReportedOnce) {
+  receiver_.set_status(500);
+  restart_nodes();
+  add_load(8000, 50);
+  world_.run_for(3s);
+  ASSERT_EQ(bucket_.objects.size(), 3);
+  bucket_.objects.erase(std::next(bucket_.objects.begin()));
+  receiver_.set_status(200);
+  EXPECT_TRUE(wait_for_delivery(receiver_, 120s));
+  EXPECT_EQ(receiver_.gap_count, 1);
+  EXPECT_EQ(receiver_.event_count, 8000 - 2400);
+}
+
 TEST_F(WebhookTest, RecoveryOfEtcdIsReported) {
   restart_nodes();
   add_events({1});
