@@ -254,3 +254,19 @@ The second was meant to be 1/10: its counts were doubled by mistake.
 **Question, written before the runs.** One machine holds about 8,000 singers, with one etcd client pool per mixer and no network between the nodes. Do more singers than that
 reach the stores, through a mixer crash, a slow store and a lost rack, while all mixers share one etcd? Does the final stop of all rooms still overload an etcd that lacks a member?
 The first size is a fifteenth of the peak, on 20 machines beside etcd's three. A fifth follows only once that has passed the checks of order, alignment, saving and admission.
+
+| Run | Build | Machines | Steal time of the worst, cores | Frames saved | Failed |
+|---|---|---|---|---|---|
+| 1/15 | dea5c342 | 6 vCPUs, as they came | 3.5 | All 78,712,869 | All timing checks, `command_order`, `seek_position`, `all_saved` (late), `admission` (bitrate) |
+| 1/15 | c6e7d94d | 8 vCPUs, the best 23 of 31 | 2.5 | All 78,745,105 | `mix_complete`, `timeliness`, `failover_gap` |
+| 1/5 | c6e7d94d | 8 vCPUs, the best 63 of 87 | 2.4 | All 239,303,641 | The same three |
+
+The build and the machines changed together between the first two, so neither gain is measured alone. The three took 129 core-hours.
+
+- **The first run measured its machines.** On eight of them, over 20% of the pings took more than 20 ms, and one took 1.4 s. The one machine with almost no steal time passed every check.
+  On the worst, saves took up to 132 s. Its `seek_position` violations that were reported are mixes of an old segment by a starved mixer whose rooms were being taken over.
+- **Choosing machines** by their steal time under 15 s of synthetic load removed the worst, but not all: one that had 0.006 cores stolen in the probe lost 1.2 in the run.
+- **A relayed mix made five shards invalid.** It names the primary, but leaves a standby's machine, which is not tapped if it is the client's own. Only first copies are now looked up.
+- **Reading back** is limited by each coordinator's one thread. With a coordinator on every machine it took about a third of the time.
+
+**Next question.** The fifth passed the checks of order, alignment, saving and admission. Do 7.5 million frames a second reach the stores while 200 mixers share one etcd? That needs the whole peak, once.
