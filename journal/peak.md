@@ -263,10 +263,10 @@ The first size is a fifteenth of the peak, on 20 machines beside etcd's three. A
 
 The build and the machines changed together between the first two, so neither gain is measured alone. The three took 129 core-hours.
 
-- **The first run measured its machines.** On eight of them, over 20% of the pings took more than 20 ms, and one took 1.4 s. The one machine with almost no steal time passed every check.
+- **The first run measured its machines.** On nine of them, over 20% of the pings took more than 20 ms, and one took 1.4 s. The one machine with almost no steal time passed every check.
   On the worst, saves took up to 132 s. Its `seek_position` violations that were reported are mixes of an old segment by a starved mixer whose rooms were being taken over.
 - **Choosing machines** by their steal time under 15 s of synthetic load removed the worst, but not all: one that had 0.006 cores stolen in the probe lost 1.2 in the run.
 - **A relayed mix made five shards invalid.** It names the primary, but leaves a standby's machine, which is not tapped if it is the client's own. Only first copies are now looked up.
-- **Reading back** is limited by each coordinator's one thread. With a coordinator on every machine it took about a third of the time.
+- **Reading back** is limited by each coordinator's one thread. With a coordinator on every machine it took 41 s instead of 147.
 
 **Next question.** The fifth passed the checks of order, alignment, saving and admission. Do 7.5 million frames a second reach the stores while 200 mixers share one etcd? That needs the whole peak, once.
