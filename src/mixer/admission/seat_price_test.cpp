@@ -22,7 +22,7 @@ TEST(SeatPriceTest, OnlyASlowerCpuChangesTheOverhead) {
     return 16000.0 / compute_thread_seat_limit({.engine_cost_per_member = engine_cost});
   };
   EXPECT_NEAR(compute_price_us(6us) - compute_price_us(4us), 1.5 * 2, 0.1);
-  EXPECT_NEAR(compute_price_us(11us) / compute_price_us(7us), 11.0 / 7, 0.01);
+  EXPECT_NEAR(compute_price_us(11us) / compute_price_us(8us), 11.0 / 8, 0.01);
   EXPECT_NEAR(compute_price_us(40us), 1.5 * 40 + 20, 0.1);
 }
 
