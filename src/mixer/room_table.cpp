@@ -147,8 +147,11 @@ Future<Result<pb::RoomState>> RoomTable::recover_room(pb::RecoverRoomRequest req
   (*room)->await_member_leases();
   if (clock->interrupts_song) (*room)->interrupt_song();
   if (defers_seats) (*room)->defer_seats();
+  const auto& silent_node_ids = request.silent_node_ids();
+  (*room)->get_placement_keeper().set_silent_mixers(
+      {silent_node_ids.begin(), silent_node_ids.end()});
   cluster::Transaction deregistration;
-  for (const std::string& node_id : request.silent_node_ids())
+  for (const std::string& node_id : silent_node_ids)
     deregistration.deletes.push_back(cluster::kNodePrefix + node_id);
   auto start = (*room)->start_as_primary(
       protocol::make_next_epoch(state.placement().epoch(),

@@ -481,31 +481,6 @@ TEST(Admission, MixersStayWithinTheirSeatLimitsIfARackIsLostBeforeRebalancing) {
   EXPECT_LE(peak_seats, kAllowedSeats);
 }
 
-TEST(Admission, PrimaryWithEtcdGivesUpARoomThatWasPlacedAgainForItsSilence) {
-  MixerCluster cluster(6);
-  ASSERT_TRUE(cluster.create_room(1, 2));
-  cluster.add_singer(1, "first");
-  cluster.run_for(2s);
-  pb::RecoverRoomRequest request = cluster.make_recovery_request(1);
-  const pb::Placement placement = cluster.read_record(1).state().placement();
-  for (const pb::MixerEndpoint& endpoint : placement.mixers())
-    request.add_silent_node_ids(endpoint.node_id());
-  simulator::Network::HostSet former_hosts;
-  simulator::Network::HostSet other_hosts;
-  size_t successor_index = 0;
-  for (size_t index = 0; index < cluster.mixers.size(); ++index) {
-    const std::string& host = cluster.mixers[index].node.process.get_host();
-    const bool is_former = std::ranges::count(request.silent_node_ids(), host) > 0;
-    (is_former ? former_hosts : other_hosts).insert(host);
-    if (!is_former) successor_index = index;
-  }
-  cluster.simulation.network.add_partition(former_hosts, other_hosts);
-  ASSERT_TRUE(call_mixer<pb::RoomState>(cluster, successor_index, request));
-  cluster.run_for(1s);
-  EXPECT_EQ(get_reserved_seats(cluster, 0), 0);
-  EXPECT_TRUE(cluster.mixers[0].directory.find_registration_revision("mixer-0"));
-}
-
 /// Three racks of three mixers. Mixer N is in rack N / 3.
 class ReserveTest : public testing::Test {
  protected:

@@ -64,7 +64,7 @@ Future<Result<pb::RoomEvent>> RoomLog::propose_event(Proposal proposal, uint64_t
 }
 
 void RoomLog::reclaim_record() {
-  if (!is_writing_) stored_record_.forget_revision();
+  is_reload_due_ = true;
   run_writer();
 }
 
@@ -134,7 +134,7 @@ Detached RoomLog::run_writer() {
   write_start_time_ = environment_.scheduler.now();
   const auto self = shared_from_this();
   while (is_primary()) {
-    if (stored_record_.get_revision() && is_claimed()) {
+    if (stored_record_.get_revision() && is_claimed() && !is_reload_due_) {
       if (!queue_.has_waiting_request()) break;
       Future<> turn = write_pacer_.wait_for_turn(record_->state().take_number() != 0);
       co_await turn;
@@ -144,6 +144,7 @@ Detached RoomLog::run_writer() {
       continue;
     }
     if (!is_claimed()) co_await environment_.scheduler.sleep_for(kClaimBatchDelay);
+    is_reload_due_ = false;
     Result<ArenaRecord> draft = co_await load_draft();
     if (draft) {
       // Writing, even without a change, fences an earlier write whose outcome is unknown.

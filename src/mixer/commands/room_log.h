@@ -82,7 +82,7 @@ class RoomLog : public std::enable_shared_from_this<RoomLog> {
   Future<Result<pb::RoomEvent>> propose_event(Proposal proposal, uint64_t command_id = 0,
                                               bool is_from_member = false,
                                               bool cancels_join = false);
-  /// On the primary: reads the record again and claims it.
+  /// On the primary: reads the record again and claims it, after any write in progress.
   void reclaim_record();
   /// The record's commands remain under a lease of `shared_lease`, for their retries.
   Future<Status> delete_record(cluster::SharedLease& shared_lease);
@@ -135,6 +135,8 @@ class RoomLog : public std::enable_shared_from_this<RoomLog> {
   /// False from establish_record() until a write is known to have committed.
   bool is_established_ = true;
   bool is_writing_ = false;
+  /// A write in progress can have committed before the change that reclaim_record() is to find.
+  bool is_reload_due_ = false;
   Time write_start_time_ = environment_.scheduler.now();
   bool is_deleting_ = false;
   /// What the current claim has fixed because its writer may have announced it.

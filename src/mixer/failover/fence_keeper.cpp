@@ -54,9 +54,9 @@ Future<> FenceKeeper::write_fences(std::shared_ptr<Attempt> attempt, bool may_la
   const std::vector<TakeFence> fences = list_required_fences(record, *decision);
   if (fences.empty()) co_return Unit();
   if (may_lack_etcd) {
-    // Without etcd the fences could not be lifted. The request waits for this read, and then
-    // fails or gets another attempt.
-    log_.reclaim_record();
+    // Without etcd the fences could not be lifted. The request waits for this read or the write in
+    // progress, and then fails or gets another attempt.
+    if (log_.is_idle()) log_.reclaim_record();
     co_return Unit();
   }
   // A request that is refused must not pause a member's saving.

@@ -44,7 +44,9 @@ pb::Placement PlacementKeeper::plan_claim(const pb::RoomState& state) const {
   // The former primary ranks last.
   for (int index = 1; index <= mixers.size() && placement.mixers_size() < 3; ++index) {
     const pb::MixerEndpoint& endpoint = mixers[index % mixers.size()];
-    if (endpoint.node_id() != context_.directory.get_self().id() &&
+    const bool is_silent =
+        !room_.is_established() && std::ranges::count(silent_node_ids_, endpoint.node_id()) != 0;
+    if (endpoint.node_id() != context_.directory.get_self().id() && !is_silent &&
         !context_.peers.has_left(endpoint)) {
       *placement.add_mixers() = endpoint;
     }

@@ -23,6 +23,11 @@ class PlacementKeeper {
   /// Both belong to each of the primary's maintenance rounds, in this order.
   void advance_timers();
   void review_placement();
+  /// The claim that establishes the room here leaves these mixers out. One that still runs would
+  /// otherwise take the room back as its standby, with the former placement's clock and timers.
+  void set_silent_mixers(std::vector<std::string> node_ids) {
+    silent_node_ids_ = std::move(node_ids);
+  }
   /// As in RoomLog::Owner.
   [[nodiscard]] pb::Placement plan_claim(const pb::RoomState& state) const;
   [[nodiscard]] bool is_settled() const;
@@ -47,6 +52,7 @@ class PlacementKeeper {
   RoomHandover& handover_;
   SeatReservation& seats_;
   const HealthReporter& health_reporter_;
+  std::vector<std::string> silent_node_ids_;
   Duration placement_age_{};
   Duration busy_log_time_{};
   bool is_probing_new_standbys_ = false;

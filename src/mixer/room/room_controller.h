@@ -30,6 +30,7 @@ class RoomController final : public HostedRoom {
 
   CommandHandler& get_command_handler() { return command_handler_; }
   PrimaryMonitor& get_primary_monitor() { return primary_monitor_; }
+  PlacementKeeper& get_placement_keeper() { return placement_keeper_; }
   IsolationFence& get_isolation_fence() { return isolation_fence_; }
   TakeLinks& get_take_links() { return take_links_; }
   FenceKeeper& get_fence_keeper() { return *fence_keeper_; }
