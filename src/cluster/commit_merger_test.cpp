@@ -109,10 +109,12 @@ TEST_F(CommitMergerTest, EventBatchesShareAKeyAndKeepTheirIds) {
   EXPECT_EQ(page.entries[0].revision, *outcomes[0]);
   pb::EventSegment segment;
   ASSERT_TRUE(segment.ParseFromString(page.entries[0].value));
-  ASSERT_EQ(segment.batches_size(), 3);
+  EXPECT_EQ(segment.batches_size(), 0);
+  ASSERT_EQ(segment.relayed_batches_size(), 3);
   for (int index = 0; index < 3; ++index) {
-    EXPECT_EQ(segment.batches(index).id(), get_event_batch_id(transactions[index].puts[1].key));
-    EXPECT_EQ(segment.batches(index).events(0).room_id(), index + 1);
+    EXPECT_EQ(segment.relayed_batches(index).id(),
+              get_event_batch_id(transactions[index].puts[1].key));
+    EXPECT_EQ(segment.relayed_batches(index).events(0).room_id(), index + 1);
   }
 }
 

@@ -11,6 +11,8 @@ constexpr Duration kWriteRateTimeConstant = 500ms;
 /// Fewer relays make larger batches, so another is used only for each such number of writes a
 /// second.
 constexpr double kWriteRatePerRelay = 4000;
+/// An indexer of an earlier protocol revision cannot read the events of a merged transaction.
+constexpr uint32_t kRelayedBatchesRevision = 1;
 constexpr Duration kRelayProbeDelay = 150ms;
 constexpr Duration kRelayProbeTimeout = 150ms;
 /// A later failure is etcd's own timeout, and direct, unbatched writes would add to its load.
@@ -44,10 +46,16 @@ pb::RelayedTransaction encode_relayed_transaction(const Transaction& transaction
   return request;
 }
 
-Future<Result<pb::RelayedCommitResult>> commit_for_node(std::shared_ptr<CommitMerger> merger,
-                                                        const NodeDirectory& directory,
+struct RelayContext {
+  KeyValueStore& store;
+  const NodeDirectory& directory;
+  CommitMerger merger;
+  CoordinatorRoles roles{directory};
+};
+
+Future<Result<pb::RelayedCommitResult>> commit_for_node(std::shared_ptr<RelayContext> relay,
                                                         pb::RelayedTransaction request) {
-  if (!directory.is_connected())
+  if (!relay->directory.is_connected())
     co_return Error{ErrorCode::kUnavailable, "the commit relay cannot reach etcd"};
   pb::RelayedCommitResult result;
   if (request.conditions().empty()) co_return result;
@@ -56,7 +64,9 @@ Future<Result<pb::RelayedCommitResult>> commit_for_node(std::shared_ptr<CommitMe
     transaction.conditions.push_back({condition.key(), condition.expected_revision()});
   for (pb::RelayedTransaction::Put& put : *request.mutable_puts())
     transaction.puts.push_back({put.key(), std::move(*put.mutable_value()), put.lease_id()});
-  auto commit = merger->commit(std::move(transaction));
+  const bool may_merge = relay->roles.get_min_protocol_revision() >= kRelayedBatchesRevision;
+  auto commit = may_merge ? relay->merger.commit(std::move(transaction))
+                          : relay->store.commit(std::move(transaction));
   const Result<Revision> revision = co_await commit;
   if (!revision) co_return revision.error();
   result.set_revision(*revision);
@@ -66,10 +76,11 @@ Future<Result<pb::RelayedCommitResult>> commit_for_node(std::shared_ptr<CommitMe
 }  // namespace
 
 void serve_relayed_commits(Environment environment, const NodeDirectory& directory) {
-  environment.transport.set_handler<pb::RelayedTransaction>(std::bind_front(
-      commit_for_node,
-      std::make_shared<CommitMerger>(environment.scheduler, environment.key_value_store),
-      std::cref(directory)));
+  KeyValueStore& store = environment.key_value_store;
+  auto relay = std::make_shared<RelayContext>(
+      RelayContext{store, directory, {environment.scheduler, store}});
+  environment.transport.set_handler<pb::RelayedTransaction>(
+      std::bind_front(commit_for_node, std::move(relay)));
 }
 
 Future<Result<Revision>> RelayingStore::commit(Transaction transaction) {

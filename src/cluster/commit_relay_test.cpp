@@ -4,6 +4,8 @@
 
 #include <deque>
 
+#include "cluster/feed_events.h"
+#include "cluster/keys.h"
 #include "cluster/test_node.h"
 
 namespace cuckoo::cluster {
@@ -76,6 +78,33 @@ TEST_F(CommitRelayTest, RelaysACreationWithALeasedKeyIfThatIsSafeWhenLate) {
   world.run_for(5s);
   EXPECT_EQ(world.wait_for(relay.node.key_value_store.get("claim"))->revision, 0);
   EXPECT_EQ(world.wait_for(relay.node.key_value_store.get("room"))->value, "r");
+}
+
+TEST_F(CommitRelayTest, EventsShareAKeyOnlyIfEveryCoordinatorCanReadIt) {
+  constexpr size_t kBatchCount = 10;
+  RoomId room_id = 0;
+  const auto count_event_keys_after_burst = [&] {
+    write_for_five_seconds(20ms);
+    for (size_t index = 0; index < kBatchCount; ++index) {
+      const std::string key = get_room_key(++room_id);
+      Transaction write{.conditions = {{key, 0}}, .puts = {{key}}, .is_late_creation_safe = true};
+      add_revision_batch({room_id, 1}, 2, 1, {}, write);
+      store.commit(write);
+    }
+    world.run_for(1s);
+    return world.wait_for(store.get_range({.prefix = kEventSegmentPrefix}))->entries.size();
+  };
+  pb::NodeRecord earlier_node;
+  earlier_node.set_id("earlier");
+  earlier_node.set_role(pb::NODE_ROLE_COORDINATOR);
+  earlier_node.set_is_draining(true);
+  const std::string node_key = kNodePrefix + earlier_node.id();
+  ASSERT_TRUE(
+      world.wait_for(store.commit({.puts = {{node_key, earlier_node.SerializeAsString()}}})));
+  EXPECT_EQ(count_event_keys_after_burst(), kBatchCount);
+
+  ASSERT_TRUE(world.wait_for(store.commit({.deletes = {node_key}})));
+  EXPECT_LE(count_event_keys_after_burst(), kBatchCount + 2);
 }
 
 TEST_F(CommitRelayTest, WriteWhoseReplyIsLostIsNotReportedAsAConflict) {

@@ -14,12 +14,20 @@ const std::vector<std::string>& CoordinatorRoles::list_relays() {
   return relay_addresses_;
 }
 
+uint32_t CoordinatorRoles::get_min_protocol_revision() {
+  update_roles();
+  return min_protocol_revision_;
+}
+
 void CoordinatorRoles::update_roles() {
   if (std::exchange(directory_version_, directory_.get_version()) == directory_.get_version())
     return;
   std::multimap<Revision, const pb::NodeRecord*> by_registration;
+  min_protocol_revision_ = kProtocolRevision;
   for (const auto& [node_id, node] : directory_.get_nodes()) {
-    if (node.role() != pb::NODE_ROLE_COORDINATOR || node.is_draining()) continue;
+    if (node.role() != pb::NODE_ROLE_COORDINATOR) continue;
+    min_protocol_revision_ = std::min(min_protocol_revision_, node.protocol_revision());
+    if (node.is_draining()) continue;
     if (const auto revision = directory_.find_registration_revision(node_id))
       by_registration.emplace(*revision, &node);
   }

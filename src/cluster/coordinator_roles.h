@@ -19,6 +19,8 @@ class CoordinatorRoles {
   const std::vector<std::string>& list_indexers();
   /// Returns the RPC addresses of the coordinators that batch other nodes' commits.
   const std::vector<std::string>& list_relays();
+  /// Returns the lowest protocol revision of all coordinators, each of which can become an indexer.
+  uint32_t get_min_protocol_revision();
 
  private:
   void update_roles();
@@ -27,6 +29,7 @@ class CoordinatorRoles {
   std::optional<uint64_t> directory_version_;
   std::vector<std::string> indexer_addresses_;
   std::vector<std::string> relay_addresses_;
+  uint32_t min_protocol_revision_ = 0;
 };
 
 }  // namespace cuckoo::cluster

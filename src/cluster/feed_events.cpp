@@ -168,6 +168,7 @@ bool EventBatchMerger::try_add(const Transaction::Put& put) {
   pb::EventSegment segment;
   if (!segment.ParseFromString(put.value) || segment.batches_size() != 1) return false;
   segment.mutable_batches(0)->set_id(get_event_batch_id(put.key));
+  segment.mutable_relayed_batches()->Swap(segment.mutable_batches());
   // The key stays unique, because its transaction commits at most once.
   if (put_.key.empty()) put_.key = put.key;
   return segment.AppendToString(&put_.value);

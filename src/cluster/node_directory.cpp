@@ -40,6 +40,7 @@ NodeDirectory::NodeDirectory(Environment environment, pb::NodeRecord self)
       self_(std::move(self)),
       mirror_(environment, kNodePrefix, std::bind_front(&NodeDirectory::apply_events, this)) {
   self_.set_incarnation(environment_.random());
+  self_.set_protocol_revision(kProtocolRevision);
   nodes_[self_.id()] = self_;
   environment_.transport.set_handler<pb::PingRequest>([this](pb::PingRequest ping) {
     ping.set_incarnation(self_.incarnation());

@@ -38,7 +38,9 @@ void EventLog::apply_changes(const std::vector<cluster::WatchEvent>& changes) {
 
 void EventLog::add_segment(const cluster::KeyValue& entry) {
   pb::EventSegment value;
-  if (!value.ParseFromString(entry.value) || value.batches().empty()) {
+  const bool is_parsed = value.ParseFromString(entry.value);
+  if (value.batches().empty()) value.mutable_batches()->Swap(value.mutable_relayed_batches());
+  if (!is_parsed || value.batches().empty()) {
     if (unreadable_keys_.empty()) {
       log_error("the etcd key {} is malformed, or no secret in cluster_secret_file decrypts it",
                 entry.key);
