@@ -31,6 +31,8 @@ struct CoordinatorOptions {
   protocol::Key cluster_secret{};
   /// Tickets and links signed with these are valid too, while the secret is rotated.
   std::vector<protocol::Key> accepted_secrets;
+  /// Only links signed with these are valid, so that permanent ones outlast a rotation.
+  std::vector<protocol::Key> former_link_secrets;
   /// Any one of these is accepted, so that a key can be rotated without downtime.
   std::vector<std::string> api_keys;
   RenderWorkers render_workers;

@@ -6,10 +6,10 @@ import { test } from "node:test";
 
 import { Cluster, waitUntil } from "./cluster.js";
 
-async function restartNode(cluster, { id, role, pid }) {
+async function restartNode(cluster, { id, role, pid }, ...flags) {
   process.kill(pid, "SIGTERM");
   await waitUntil(() => !fs.existsSync(`/proc/${pid}`));
-  cluster.runCommand(role, "--config", `data/${id}/node.toml`);
+  cluster.runCommand(role, "--config", `data/${id}/node.toml`, ...flags);
   const readinessUrl = `http://${cluster.readSetting(id, "metrics_listen")}/readyz`;
   await waitUntil(async () => (await fetch(readinessUrl).catch(() => null))?.ok);
   const isRestarted = (node) => node.id === id && node.pid !== pid && node.state === "up";
@@ -43,6 +43,11 @@ test("a room sings through a rotation of the cluster secret", async (t) => {
 
   await deploySecrets(cluster, [newSecret]);
   assert.equal(await getLinkStatus(), 401);
+  fs.writeFileSync(`${cluster.directory}/former-secrets`, oldSecret, { mode: 0o600 });
+  const { nodes } = await cluster.queryJson("status");
+  const coordinator = nodes.find((node) => node.role === "coordinator");
+  await restartNode(cluster, coordinator, "--former-link-secret-file=former-secrets");
+  assert.equal(await getLinkStatus(), 200);
   await cluster.checkExport(takeId, ["Ann", "Bo"]);
   const nextTakeId = await cluster.finishTake(await cluster.startTake({ Cy: [], Di: [] }));
   await cluster.checkExport(nextTakeId, ["Cy", "Di"]);

@@ -95,6 +95,8 @@ std::vector<Setting> bind_role_settings(NodeConfig& config) {
        "Where listeners reach the API, such as https://stage.example.com. For link previews"},
       {"cdn_max_age_s", &config.cdn_max_age_s,
        "How long a CDN may cache a link's revisions, and so delay an erasure. 0: not at all"},
+      {"former_link_secret_file", &config.former_link_secret_file,
+       "Former cluster secrets, one per line, whose links still work"},
       {"archive", &config.archive,
        "Copy finished takes to the object store, and move them there if it is durable"},
       {"archive_keep_s", &config.archive_keep_s,

@@ -62,6 +62,7 @@ struct NodeConfig {
   std::filesystem::path webhook_dir;
   std::string public_url;
   uint32_t cdn_max_age_s = 0;
+  std::filesystem::path former_link_secret_file;
   std::filesystem::path objects_dir;
   bool objects_dir_is_durable = false;
   std::string s3_url;

@@ -47,6 +47,11 @@ class CoordinatorService final : public Service {
     coordinator::CoordinatorOptions options;
     options.cluster_secret = context.cluster_secrets.front();
     options.accepted_secrets = {context.cluster_secrets.begin() + 1, context.cluster_secrets.end()};
+    if (const auto& path = context.config.former_link_secret_file; !path.empty()) {
+      const auto secrets = load_secret_keys("former_link_secret_file", path);
+      if (!secrets) return secrets.error();
+      options.former_link_secrets = *secrets;
+    }
     options.api_keys = *api_keys;
     options.max_overrun = context.config.max_overrun_s * 1s;
     // A mixer saves a connected singer's frames for that long after the stop.

@@ -43,18 +43,6 @@ const RoleDefinition& get_role_definition(config::Role role) {
   return kDefinitions.at(static_cast<size_t>(role));
 }
 
-Result<std::vector<protocol::Key>> load_cluster_secrets(const NodeConfig& config) {
-  // Ignoring a real secret would make the data that it encrypts unreadable.
-  const auto lines = config::load_secrets("cluster_secret_file", config.cluster_secret_file,
-                                          config::AmbiguousComment::kRefuse);
-  if (!lines) return lines.error();
-  std::vector<protocol::Key> secrets;
-  for (const std::string& line : *lines) {
-    secrets.push_back(protocol::compute_sha256(as_byte_span(line)));
-  }
-  return secrets;
-}
-
 Result<pb::NodeRecord> describe_node(const NodeConfig& config, const SocketAddress& bound_address) {
   utsname host{};
   uname(&host);
@@ -130,6 +118,18 @@ Status run_service(const ServiceContext& context, const platform::TlsTransport& 
 
 }  // namespace
 
+Result<std::vector<protocol::Key>> load_secret_keys(std::string_view key,
+                                                    const std::filesystem::path& path) {
+  // Ignoring a real secret would make the data that it encrypts unreadable.
+  const auto lines = config::load_secrets(key, path, config::AmbiguousComment::kRefuse);
+  if (!lines) return lines.error();
+  std::vector<protocol::Key> secrets;
+  for (const std::string& line : *lines) {
+    secrets.push_back(protocol::compute_sha256(as_byte_span(line)));
+  }
+  return secrets;
+}
+
 Status run_node(const NodeConfig& config) {
   Platform platform;
   Status status = run_node(config, platform);
@@ -143,7 +143,7 @@ Status run_node(const NodeConfig& config, Platform& platform) {
   const Result<SocketAddress> listen_address =
       config::parse_address_setting("listen", config.listen);
   if (!listen_address) return listen_address.error();
-  const auto secrets = load_cluster_secrets(config);
+  const auto secrets = load_secret_keys("cluster_secret_file", config.cluster_secret_file);
   if (!secrets) return secrets.error();
   platform::EventLoop& loop = platform.get_loop();
   const auto etcd_tls = create_etcd_tls_context(config);

@@ -28,6 +28,10 @@ class Service {
   virtual Future<> drain() { return make_ready_future(Unit()); }
 };
 
+/// Returns a key for each cluster secret in `path`, the file of the setting `key`.
+Result<std::vector<protocol::Key>> load_secret_keys(std::string_view key,
+                                                    const std::filesystem::path& path);
+
 Result<std::unique_ptr<Service>> create_mixer_service(const ServiceContext& context);
 Result<std::unique_ptr<Service>> create_store_service(const ServiceContext& context);
 Result<std::unique_ptr<Service>> create_coordinator_service(const ServiceContext& context);

@@ -174,6 +174,7 @@ ApiReply DownloadApi::get_audio(bool is_stem, ApiRequest request) {
   const api::Take& take = (*snapshot)->take;
 
   const auto member_id = is_stem ? std::optional(request.member_id) : std::nullopt;
+  const DownloadGuard guard(queue_.get_scheduler(), reader_, request, take, member_id);
   const std::string key = get_rendering_key(take, request, is_stem);
   const auto permit = server_.get_limiter().acquire_permit(request.take_id, key);
   if (!permit) co_return permit.error();
@@ -193,7 +194,7 @@ ApiReply DownloadApi::get_audio(bool is_stem, ApiRequest request) {
   }
   http::Headers headers = make_audio_headers(name, *format);
   headers["etag"] = fmt::format("\"{}\"", key);
-  ApiReply reply = server_.send_file(request.http, *file, std::move(headers), *permit);
+  ApiReply reply = server_.send_file(request.http, *file, std::move(headers), *permit, guard);
   co_return co_await reply;
 }
 
@@ -209,6 +210,7 @@ ApiReply DownloadApi::mix_over_backing(ApiRequest request) {
   if (!backing) co_return backing.error();
   const Result<SnapshotPointer> snapshot = co_await reader_.get_snapshot(request);
   if (!snapshot) co_return snapshot.error();
+  const DownloadGuard guard(queue_.get_scheduler(), reader_, request, (*snapshot)->take);
 
   options->backing_path = (*backing)->get_descriptor_path();
   options->backing_name = "in the body";
@@ -224,7 +226,7 @@ ApiReply DownloadApi::mix_over_backing(ApiRequest request) {
     headers["cuckoo-warning"] = fmt::format(
         "the backing file may be off the beat: {}; backing_offset_ms corrects it", *warning);
   }
-  ApiReply reply = server_.send_file(request.http, *file, std::move(headers), *permit);
+  ApiReply reply = server_.send_file(request.http, *file, std::move(headers), *permit, guard);
   co_return co_await reply;
 }
 

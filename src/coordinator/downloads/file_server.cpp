@@ -24,6 +24,7 @@ http::Response make_range_refusal(uint64_t size, const std::string& etag) {
 struct FileServer::Transfer {
   FilePointer file;
   DownloadLimiter::Permit permit;
+  DownloadGuard guard;
   ByteRange remaining;
   /// Rises with each part, so that the listener who has got the least is served first.
   int rank = RenderQueue::kUrgentRank;
@@ -31,7 +32,8 @@ struct FileServer::Transfer {
 };
 
 ApiReply FileServer::send_file(const http::Request& request, FilePointer file,
-                               http::Headers headers, DownloadLimiter::Permit permit) {
+                               http::Headers headers, DownloadLimiter::Permit permit,
+                               DownloadGuard guard) {
   std::string range_header = http::get_header(request.headers, "range");
   const std::string expected_etag = http::get_header(request.headers, "if-range");
   if (request.method != "GET" || (!expected_etag.empty() && expected_etag != headers["etag"]))
@@ -43,8 +45,8 @@ ApiReply FileServer::send_file(const http::Request& request, FilePointer file,
     if (!status) co_return status.error();
   }
 
-  const auto transfer =
-      std::make_shared<Transfer>(Transfer{file, std::move(permit), {0, UINT64_MAX}});
+  const auto transfer = std::make_shared<Transfer>(
+      Transfer{file, std::move(permit), std::move(guard), {0, UINT64_MAX}});
   http::Response response;
   if (const std::optional<uint64_t> size = file->get_size()) {
     const std::optional<ByteRange> range = parse_byte_range(range_header, *size);
@@ -72,10 +74,13 @@ Future<Result<std::string>> FileServer::read_next_part(std::shared_ptr<Transfer>
   if (remaining.begin == remaining.end) co_return std::string();
   Result<std::string> part = co_await transfer->file->read_part(
       remaining.begin, std::min(kPartBytes, remaining.end - remaining.begin), transfer->rank++);
-  if (part) {
-    remaining.begin += part->size();
-    downloaded_bytes_ += part->size();
+  if (!part) co_return part.error();
+  if (transfer->guard.is_check_due()) {
+    const Status status = co_await transfer->guard.check_access();
+    if (!status) co_return status.error();
   }
+  remaining.begin += part->size();
+  downloaded_bytes_ += part->size();
   co_return std::move(part);
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "coordinator/downloads/download_guard.h"
 #include "coordinator/downloads/download_limiter.h"
 #include "coordinator/downloads/file_cache.h"
 #include "coordinator/http/api_router.h"
@@ -17,7 +18,7 @@ class FileServer {
   /// Resolves once the first bytes are ready. A file whose size is not known yet is sent without a
   /// length, and any range of it but the whole waits for the rest of its rendering.
   ApiReply send_file(const http::Request& request, FilePointer file, http::Headers headers,
-                     DownloadLimiter::Permit permit);
+                     DownloadLimiter::Permit permit, DownloadGuard guard);
   void collect_metrics(Metrics& metrics) const;
 
  private:

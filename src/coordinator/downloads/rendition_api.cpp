@@ -86,7 +86,7 @@ ApiReply RenditionApi::get_audio(ApiRequest request) {
     return server_.send_file(request.http, std::move(file),
                              {{"content-type", std::string(subject.format->content_type)},
                               {"etag", fmt::format("\"{}\"", subject.id.file_hash)}},
-                             *permit);
+                             *permit, subject.guard);
   });
   co_return co_await reply;
 }
@@ -130,6 +130,7 @@ Future<Result<RenditionApi::Subject>> RenditionApi::find_subject(
   // Read for every request, so that no file of a deleted take or with an erased voice is served.
   const Result<SnapshotPointer> snapshot = co_await reader_.get_snapshot(*request);
   if (!snapshot) co_return snapshot.error();
+  const DownloadGuard guard(queue_.get_scheduler(), reader_, *request, (*snapshot)->take);
   const Result<std::string> song_id =
       co_await backing_finder_.find_song((*snapshot)->take.description().song());
   if (!song_id) co_return song_id.error();
@@ -143,8 +144,8 @@ Future<Result<RenditionApi::Subject>> RenditionApi::find_subject(
   if (!identity) co_return identity.error();
   const std::string file_hash = hash_file_key(
       fmt::format("{} {} {}", *identity, version, format != nullptr ? format->extension : ""));
-  co_return Subject{
-      *snapshot, *song_id, version, format, {request->take_id, state_hash, file_hash}};
+  co_return Subject{*snapshot, *song_id, version, format, {request->take_id, state_hash, file_hash},
+                    guard};
 }
 
 Future<Result<std::string>> RenditionApi::get_identity() {

@@ -28,6 +28,7 @@ class RenditionApi {
     /// Null for the description.
     const renditions::FileFormat* format = nullptr;
     KeptFileId id;
+    DownloadGuard guard;
   };
   using Responder = std::function<ApiReply(const Subject&, FilePointer)>;
 

@@ -2,6 +2,7 @@
 
 #include "audio/opus_codec.h"
 #include "audio/synthetic_voice.h"
+#include "coordinator/downloads/download_guard.h"
 #include "coordinator/downloads/kept_file_cleaner.h"
 #include "coordinator/downloads/kept_file_keys.h"
 #include "coordinator/downloads/test_workers.h"
@@ -48,16 +49,22 @@ class ThreadedRenditionApiTest : public testing::Test {
     ASSERT_TRUE(is_done());
   }
 
-  /// `path` is relative to the take unless it starts with "/v1".
-  Future<http::Response> send_request(size_t coordinator, std::string method, std::string path,
-                                      std::string range = "", std::string body = "") {
+  /// `path` is relative to the take unless it starts with "/v1". Leaves a streamed body unread.
+  Future<http::Response> start_request(size_t coordinator, const std::string& method,
+                                       const std::string& path, const std::string& range = "",
+                                       const std::string& body = "") {
     http::Request request{
         method,
         path.starts_with("/v1") ? path : "/v1/takes/" + format_take_id(kTakeId) + path,
         {{"authorization", "Bearer " + kTestApiKey}},
         body};
     if (!range.empty()) request.headers["range"] = "bytes=" + range;
-    http::Response response = co_await coordinators_[coordinator].service->handle_request(request);
+    return coordinators_[coordinator].service->handle_request(request);
+  }
+
+  /// Sets the status to 0 if the body ends early.
+  static Future<http::Response> read_body(Future<http::Response> reply) {
+    http::Response response = co_await reply;
     while (response.body_reader) {
       const Result<std::string> part = co_await response.body_reader();
       if (!part) response.status = 0;
@@ -66,6 +73,31 @@ class ThreadedRenditionApiTest : public testing::Test {
     }
     response.body_reader = nullptr;
     co_return response;
+  }
+
+  Future<http::Response> send_request(size_t coordinator, const std::string& method,
+                                      const std::string& path, const std::string& range = "",
+                                      const std::string& body = "") {
+    return read_body(start_request(coordinator, method, path, range, body));
+  }
+
+  /// Starts a download of each of `paths`, all from temporary files, and stalls them while `change`
+  /// runs. Returns their statuses, as read_body() does.
+  std::vector<int> download_across_change(const std::vector<std::string>& paths,
+                                          const std::function<void()>& change) {
+    std::vector<http::Response> responses;
+    for (const std::string& path : paths) {
+      EXPECT_EQ(get(0, path).status, 200);
+      responses.push_back(wait_for(start_request(0, "GET", path)));
+    }
+    workers_.wait_until_idle(cluster_);
+    change();
+    cluster_.run_for(DownloadGuard::kCheckInterval);
+    std::vector<int> statuses;
+    statuses.reserve(responses.size());
+    for (const http::Response& response : responses)
+      statuses.push_back(wait_for(read_body(make_ready_future(response))).status);
+    return statuses;
   }
 
   http::Response get(size_t coordinator, const std::string& path, const std::string& range = "") {
@@ -213,6 +245,28 @@ TEST_F(ThreadedRenditionApiTest, ErasureAndDeletionRemoveTheKeptFilesBeforeTheyS
   EXPECT_EQ(wait_for(send_request(1, "DELETE", "")).status, 200);
   EXPECT_EQ(count_keys(kKeptTakesPrefix), 0);
   EXPECT_EQ(get(0, "/rendition?format=wav").status, 404);
+}
+
+TEST_F(ThreadedRenditionApiTest, ARevocationErasureOrDeletionEndsTheDownloadsThatItConcerns) {
+  using testing::ElementsAre;
+  const auto make_change = [&](const char* method, const char* path, const char* body = "") {
+    return [=, this] { EXPECT_EQ(wait_for(send_request(1, method, path, "", body)).status, 200); };
+  };
+  api::Link link;
+  ASSERT_TRUE(api::parse_json(wait_for(send_request(1, "POST", "/links")).body,
+                              api::UnknownFields::kReject, link));
+  const std::vector<std::string> link_paths = {link.rendition_path(), link.mix_path(), "/mix"};
+  EXPECT_THAT(
+      download_across_change(link_paths, make_change("PUT", "/saved-mix", R"({"fade_in_ms":9})")),
+      ElementsAre(200, 200, 200));
+  EXPECT_THAT(download_across_change(
+                  link_paths, make_change("POST", "/revocations", R"({"revokes_all":true})")),
+              ElementsAre(0, 0, 200));
+  EXPECT_THAT(download_across_change({"/rendition", "/mix", "/stems/1", "/stems/2"},
+                                     make_change("DELETE", "/v1/users/user-1")),
+              ElementsAre(0, 0, 0, 200));
+  EXPECT_THAT(download_across_change({"/rendition", "/stems/2"}, make_change("DELETE", "")),
+              ElementsAre(0, 0));
 }
 
 TEST_F(ThreadedRenditionApiTest, AWriteThatEndsAfterAnErasureOnAnotherCoordinatorIsRemoved) {

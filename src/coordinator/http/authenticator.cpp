@@ -17,10 +17,21 @@ Result<std::string> get_bearer_token(const http::Headers& headers, const std::st
                "the header \"Authorization: Bearer " + credential + "\" is required"};
 }
 
+/// Returns false unless one of `secrets` signed `token` under `label`.
+bool parse_token(std::span<const protocol::Key> secrets, std::string_view label,
+                 std::string_view token, google::protobuf::MessageLite& claims) {
+  return std::ranges::any_of(secrets, [&](const protocol::Key& secret) {
+    const std::optional<std::string> payload = protocol::open_token(secret, label, token);
+    return payload && claims.ParseFromString(*payload);
+  });
+}
+
 }  // namespace
 
 Authenticator::Authenticator(const Scheduler& scheduler, const CoordinatorOptions& options)
-    : scheduler_(scheduler), secrets_(options.accepted_secrets) {
+    : scheduler_(scheduler),
+      secrets_(options.accepted_secrets),
+      former_link_secrets_(options.former_link_secrets) {
   secrets_.insert(secrets_.begin(), options.cluster_secret);
   for (const std::string& api_key : options.api_keys) {
     api_key_hashes_.push_back(protocol::compute_sha256(as_byte_span(api_key)));
@@ -73,7 +84,7 @@ Result<pb::InvitationClaims> Authenticator::verify_invitation(const http::Header
   const Result<std::string> token = get_bearer_token(headers, "INVITATION_TOKEN");
   if (!token) return token.error();
   pb::InvitationClaims claims;
-  if (!parse_token(kInvitationLabel, *token, claims))
+  if (!parse_token(secrets_, kInvitationLabel, *token, claims))
     return Error{ErrorCode::kUnauthenticated, "the invitation was not issued by this cluster"};
   if (to_unix_ms(scheduler_.get_wall_time()) >= claims.invitation().expires_unix_ms())
     return Error{ErrorCode::kUnauthenticated, "the invitation has expired"};
@@ -82,7 +93,8 @@ Result<pb::InvitationClaims> Authenticator::verify_invitation(const http::Header
 
 Result<pb::LinkClaims> Authenticator::parse_link(std::string_view token, TakeId take_id) const {
   pb::LinkClaims claims;
-  if (!parse_token(kLinkLabel, token, claims)) {
+  if (!parse_token(secrets_, kLinkLabel, token, claims) &&
+      !parse_token(former_link_secrets_, kLinkLabel, token, claims)) {
     return Error{ErrorCode::kUnauthenticated, "the link's token was not issued by this cluster"};
   }
   if (TakeId{claims.room_id(), claims.take_number()} != take_id) {
@@ -103,16 +115,8 @@ Result<pb::UploadClaims> Authenticator::verify_upload_token(const http::Headers&
   const Result<std::string> token = get_bearer_token(headers, "UPLOAD_TOKEN");
   if (!token) return token.error();
   pb::UploadClaims claims;
-  if (parse_token(kUploadLabel, *token, claims)) return claims;
+  if (parse_token(secrets_, kUploadLabel, *token, claims)) return claims;
   return Error{ErrorCode::kUnauthenticated, "the upload token was not issued by this cluster"};
-}
-
-bool Authenticator::parse_token(std::string_view label, std::string_view token,
-                                google::protobuf::MessageLite& claims) const {
-  return std::ranges::any_of(secrets_, [&](const protocol::Key& secret) {
-    const std::optional<std::string> payload = protocol::open_token(secret, label, token);
-    return payload && claims.ParseFromString(*payload);
-  });
 }
 
 }  // namespace cuckoo::coordinator

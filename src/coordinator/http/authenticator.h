@@ -36,13 +36,10 @@ class Authenticator {
   Result<pb::UploadClaims> verify_upload_token(const http::Headers& headers) const;
 
  private:
-  /// Returns false unless one of the secrets signed `token` under `label`.
-  bool parse_token(std::string_view label, std::string_view token,
-                   google::protobuf::MessageLite& claims) const;
-
   const Scheduler& scheduler_;
   /// The first one signs.
   std::vector<protocol::Key> secrets_;
+  std::vector<protocol::Key> former_link_secrets_;
   /// Hashes, so that a comparison's time reveals nothing about a key's length.
   std::vector<protocol::Key> api_key_hashes_;
 };

@@ -6,13 +6,18 @@
 
 namespace cuckoo::coordinator {
 
+Status check_revocation(const pb::LinkClaims& link, const TakeSnapshot& snapshot) {
+  if (!store::is_link_revoked(snapshot.version.annotations, link.generation(), link.id()))
+    return {};
+  return Error{ErrorCode::kPermissionDenied, "the link has been revoked"};
+}
+
 Future<Result<SnapshotPointer>> LinkAccess::check_link(pb::LinkClaims link, uint32_t revision) {
   const TakeId take_id{link.room_id(), link.take_number()};
   const Result<SnapshotPointer> snapshot = co_await reader_.get_snapshot(take_id, revision);
   if (snapshot.has_error(ErrorCode::kConflict)) co_return SnapshotPointer();
   if (!snapshot) co_return snapshot;
-  if (store::is_link_revoked((*snapshot)->version.annotations, link.generation(), link.id()))
-    co_return Error{ErrorCode::kPermissionDenied, "the link has been revoked"};
+  if (const Status status = check_revocation(link, **snapshot); !status) co_return status.error();
   co_return snapshot;
 }
 

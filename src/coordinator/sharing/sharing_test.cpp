@@ -107,6 +107,20 @@ TEST_F(SharingTest, ALinkOfAnEarlierReleaseWorksUntilItIsRevoked) {
   EXPECT_EQ(read_with_link(make_token('\x81')).status, 403);
 }
 
+TEST_F(SharingTest, AFormerSecretKeepsOnlyItsLinksValid) {
+  const Scheduler& scheduler = edge_node.node.get_environment().scheduler;
+  const std::string token = create_link(R"({"is_permanent":true})").token();
+  EXPECT_FALSE(Authenticator(scheduler, {.cluster_secret = {2}}).verify_link(token, take_id));
+  const Authenticator rotated(scheduler, {.cluster_secret = {2}, .former_link_secrets = {{1}}});
+  EXPECT_TRUE(rotated.verify_link(token, take_id));
+
+  const Authenticator former(scheduler, {.cluster_secret = {1}});
+  const http::Headers headers = {
+      {"authorization", "Bearer " + former.issue_upload_token({}, 1, {})}};
+  EXPECT_TRUE(former.verify_upload_token(headers));
+  EXPECT_FALSE(rotated.verify_upload_token(headers));
+}
+
 TEST_F(SharingTest, ALinkThatIsLimitedToTheMixOpensNoStem) {
   const std::string token = create_link(R"({"is_limited_to_mix":true})").token();
   for (const char* suffix : {"/stems/1", "/mix", "/peaks"})
