@@ -33,6 +33,12 @@ a write and the deletion of the older file can miss both. For the same reason th
 The random fault test finds a save that skips its last read within a second. It did not find a read that fails to copy an annotation which only one replica has, because the stores' polls close that gap
 quickly; `tests/store/annotation_test.cpp` scripts it. Store seeds 1 to 40 and archive seeds 1 to 60 lose no annotation.
 
+## Access that ends during a download
+
+At first only the start of a request was checked. A client that stalled then received all 19 MB of a stem after the singer's erasure had been reported complete.
+A transfer now reads the take again before it sends a part, if its last read is 5 s old. A read per part would cost a quorum read, and for a moved take a list, per 128 KiB.
+A new revision or mix does not end a download.
+
 ## Left out
 
 Links of an open take cannot be revoked. Writing a state for a take that the stores do not know would make it look open there, and hide the copy in a restored cluster's bucket.

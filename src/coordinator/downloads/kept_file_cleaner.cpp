@@ -4,6 +4,7 @@
 
 #include "base/log.h"
 #include "coordinator/downloads/kept_file_keys.h"
+#include "coordinator/songs/song_library.h"
 #include "store/client/concurrency.h"
 
 namespace cuckoo::coordinator {
@@ -12,6 +13,10 @@ namespace {
 constexpr size_t kDeletionConcurrency = 4;
 /// Sorts after every character of a key.
 const std::string kEndOfKeys = "~";
+
+bool has_kept_backing(const std::string& key) {
+  return key.find(kKeptBackingSuffix) != std::string::npos;
+}
 
 }  // namespace
 
@@ -57,7 +62,15 @@ Future<Status> KeptFileCleaner::clean_take(TakeId take_id) {
   if (!snapshot) co_return snapshot.error();
   if (*snapshot) {
     const std::string current_prefix = prefix + hash_take_state(**snapshot);
-    std::erase_if(keys, [&](const std::string& key) { return key.starts_with(current_prefix); });
+    bool is_song_deleted = false;
+    if (std::ranges::any_of(keys, has_kept_backing)) {
+      SongLibrary library(*object_store_);
+      const auto song = co_await library.get_song((*snapshot)->take.description().song().id());
+      is_song_deleted = song.has_error(ErrorCode::kNotFound);
+    }
+    std::erase_if(keys, [&](const std::string& key) {
+      return key.starts_with(current_prefix) && !(is_song_deleted && has_kept_backing(key));
+    });
   }
   const auto delete_key = [&](size_t index) { return object_store_->delete_object(keys[index]); };
   co_return co_await store::run_concurrently(keys.size(), kDeletionConcurrency, delete_key);

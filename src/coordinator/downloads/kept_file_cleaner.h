@@ -8,7 +8,7 @@ namespace cuckoo::coordinator {
 
 /// Removes the kept files of a take that has changed or is gone. Whoever changes a take, and
 /// whoever writes a kept file, calls it afterwards, so the later of the two removes the file. A
-/// periodic sweep covers retention, and a writer that crashed in between.
+/// periodic sweep covers retention, a deleted song, and a writer that crashed in between.
 class KeptFileCleaner {
  public:
   static constexpr Duration kFirstSweepDelay = 10min;

@@ -6,11 +6,13 @@
 //   renditions/v1/takes/TAKE/STATE/FILE.entry   pb::KeptFile, written last
 //   renditions/v1/takes/TAKE/STATE/FILE.N       Part N of the file
 //   renditions/v1/users/USER_HASH/TAKE          Empty, written first, for each singer
+// The FILE of a rendition with a backing ends with kKeptBackingSuffix.
 
 namespace cuckoo::coordinator {
 
 inline const std::string kKeptTakesPrefix = "renditions/v1/takes/";
 inline const std::string kKeptUsersPrefix = "renditions/v1/users/";
+inline const std::string kKeptBackingSuffix = "-backing";
 
 /// Changes with the take's revision, its erasures and its saved mix.
 std::string hash_take_state(const TakeSnapshot& snapshot);

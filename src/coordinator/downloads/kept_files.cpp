@@ -16,7 +16,8 @@ constexpr uint64_t kKeptPartBytes = kChunksPerPart * kKeptChunkBytes;
 const std::string kEntrySuffix = "entry";
 
 std::string make_key_stem(const KeptFileId& id) {
-  return fmt::format("{}{}/{}.", make_kept_take_prefix(id.take_id), id.state_hash, id.file_hash);
+  return fmt::format("{}{}/{}{}.", make_kept_take_prefix(id.take_id), id.state_hash, id.file_hash,
+                     id.has_backing ? kKeptBackingSuffix : "");
 }
 
 uint64_t hash_chunk(std::string_view bytes) { return XXH3_64bits(bytes.data(), bytes.size()); }

@@ -12,6 +12,7 @@ struct KeptFileId {
   std::string state_hash;
   /// Of everything that the bytes depend on, so every writer of an id writes the same objects.
   std::string file_hash;
+  bool has_backing = false;
 };
 
 /// Writes rendered files to the object store and reads them back. They are only a cache: any of

@@ -144,7 +144,11 @@ Future<Result<RenditionApi::Subject>> RenditionApi::find_subject(
   if (!identity) co_return identity.error();
   const std::string file_hash = hash_file_key(
       fmt::format("{} {} {}", *identity, version, format != nullptr ? format->extension : ""));
-  co_return Subject{*snapshot, *song_id, version, format, {request->take_id, state_hash, file_hash},
+  co_return Subject{*snapshot,
+                    *song_id,
+                    version,
+                    format,
+                    {request->take_id, state_hash, file_hash, !song_id->empty()},
                     guard};
 }
 

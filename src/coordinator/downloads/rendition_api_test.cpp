@@ -133,6 +133,18 @@ class ThreadedRenditionApiTest : public testing::Test {
     return response;
   }
 
+  /// Stores the take's song without an index, as an earlier release did.
+  void store_song() {
+    const auto file = *exporting::OutputFile::create_unnamed();
+    exporting::FlacWriter writer(file, 2);
+    ASSERT_TRUE(writer.write_samples(audio::synthesize_voice(9, 200, 0.5F)) &&
+                writer.finish_file());
+    api::StoredSong song;
+    song.set_track_hash("hash");
+    bucket_.objects[fmt::format("songs/v1/entries/{}", kSongId)] = song.SerializeAsString();
+    bucket_.objects[fmt::format("songs/v1/tracks/{}", kSongId)] = *file->read_range(0, SIZE_MAX);
+  }
+
   TestWorkers workers_;
   store::StoreCluster cluster_;
   simulator::Bucket bucket_{cluster_.simulation.network};
@@ -309,13 +321,7 @@ TEST_F(ThreadedRenditionApiTest, TheSweepRemovesOnlyTheFilesOfATakeThatTheStores
 TEST_F(ThreadedRenditionApiTest, ASongOfAnEarlierReleaseIsIndexedAtItsFirstUse) {
   const api::RenditionDescription before = get_description();
   EXPECT_FALSE(before.has_backing());
-  const auto file = *exporting::OutputFile::create_unnamed();
-  exporting::FlacWriter writer(file, 2);
-  ASSERT_TRUE(writer.write_samples(audio::synthesize_voice(9, 200, 0.5F)) && writer.finish_file());
-  api::StoredSong song;
-  song.set_track_hash("hash");
-  bucket_.objects[fmt::format("songs/v1/entries/{}", kSongId)] = song.SerializeAsString();
-  bucket_.objects[fmt::format("songs/v1/tracks/{}", kSongId)] = *file->read_range(0, SIZE_MAX);
+  store_song();
   cluster_.run_for(11s);
   const api::RenditionDescription after = get_description();
   EXPECT_TRUE(after.has_backing());
@@ -324,6 +330,17 @@ TEST_F(ThreadedRenditionApiTest, ASongOfAnEarlierReleaseIsIndexedAtItsFirstUse) 
 
   bucket_.faults.is_down = true;
   EXPECT_EQ(get(1, "/rendition").status, 503) << "it must not leave out the backing";
+}
+
+TEST_F(ThreadedRenditionApiTest, TheSweepRemovesTheFilesThatHaveADeletedSong) {
+  store_song();
+  ASSERT_EQ(get(0, "/rendition").status, 200);
+  run_until([&] { return count_keys(".entry") == 1; });
+  cluster_.run_for(1s);
+  ASSERT_EQ(count_keys(".entry"), 1);
+  ASSERT_EQ(wait_for(send_request(1, "DELETE", fmt::format("/v1/songs/{}", kSongId))).status, 200);
+  cluster_.run_for(KeptFileCleaner::kFirstSweepDelay + 10s);
+  EXPECT_EQ(count_keys(kKeptTakesPrefix), 0);
 }
 
 }  // namespace

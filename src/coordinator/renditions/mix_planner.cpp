@@ -20,20 +20,41 @@ float convert_gain(float gain_db) {
   return gain_db > exporting::kSilentGainDb ? to_gain(gain_db) : 0;
 }
 
+/// Returns the rise or fall from the automatic gains that all audible voices and the backing share.
+float find_common_edit_db(const api::RenditionDescription& description, const TakeScan& scan) {
+  const api::Mix& mix = description.mix();
+  const api::Mix& automatic = description.automatic_mix();
+  std::vector<float> edits_db;
+  if (description.has_backing() && convert_gain(mix.backing_gain_db()) > 0)
+    edits_db.push_back(mix.backing_gain_db() - automatic.backing_gain_db());
+  for (int index = 0; index < mix.singers_size(); ++index) {
+    const api::SingerMix& singer = mix.singers(index);
+    if (convert_gain(singer.gain_db()) > 0 && scan.stems.at(singer.member_id()).voice_power > 0)
+      edits_db.push_back(singer.gain_db() - automatic.singers(index).gain_db());
+  }
+  if (edits_db.empty()) return 0;
+  return std::clamp(0.0F, std::ranges::min(edits_db), std::ranges::max(edits_db));
+}
+
 MixPlan make_plan(const api::RenditionDescription& description, const TakeScan& scan) {
   const api::Mix& mix = description.mix();
-  MixPlan plan{.start_samples = mix.trim_start_ms() * kSamplesPerMs,
-               .sample_count = description.duration_ms() * kSamplesPerMs,
-               .fade_in_samples = mix.fade_in_ms() * kSamplesPerMs,
-               .fade_out_samples = mix.fade_out_ms() * kSamplesPerMs,
-               .backing_gain = description.has_backing() ? convert_gain(mix.backing_gain_db()) : 0};
+  // Left in, it would move the noise, and could put the sum under the loudness gate.
+  const float common_edit_db = find_common_edit_db(description, scan);
+  const float scale = to_gain(-common_edit_db);
+  MixPlan plan{
+      .start_samples = mix.trim_start_ms() * kSamplesPerMs,
+      .sample_count = description.duration_ms() * kSamplesPerMs,
+      .fade_in_samples = mix.fade_in_ms() * kSamplesPerMs,
+      .fade_out_samples = mix.fade_out_ms() * kSamplesPerMs,
+      .backing_gain = description.has_backing() ? scale * convert_gain(mix.backing_gain_db()) : 0};
   for (int index = 0; index < mix.singers_size(); ++index) {
     const api::SingerMix& singer = mix.singers(index);
     if (convert_gain(singer.gain_db()) == 0) continue;
-    const float edit_db = singer.gain_db() - description.automatic_mix().singers(index).gain_db();
-    plan.voices.push_back({singer.member_id(), to_gain(singer.gain_db()), to_gain(edit_db),
-                           singer.pan(), singer.offset_ms() * kSamplesPerMs,
-                           scan.stems.at(singer.member_id()).thresholds});
+    const StemScan& stem = scan.stems.at(singer.member_id());
+    const float edit_db = singer.gain_db() - description.automatic_mix().singers(index).gain_db() -
+                          (stem.voice_power > 0 ? common_edit_db : 0);
+    plan.voices.push_back({singer.member_id(), scale * to_gain(singer.gain_db()), to_gain(edit_db),
+                           singer.pan(), singer.offset_ms() * kSamplesPerMs, stem.thresholds});
   }
   return plan;
 }

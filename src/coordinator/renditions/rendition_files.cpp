@@ -79,7 +79,7 @@ api::RenditionPeaks reduce_peaks(std::string_view file_bytes, size_t bucket_coun
 
 Result<std::string> compute_rendition_identity() {
   // Raise it with any change to the rendered bytes.
-  constexpr int kRenditionVersion = 2;
+  constexpr int kRenditionVersion = 3;
   const Result<std::string> libraries = get_libavcodec_versions();
   if (!libraries) return libraries.error();
   Result<Rendition> probe = plan_rendition(make_probe_take(), {}, std::nullopt);

@@ -323,6 +323,20 @@ TEST_F(RenditionTest, ALiveGainAppliesExceptWhereItOnlyBalanced) {
   EXPECT_NEAR(get_level_db(3, -24), 6, 0.5);
 }
 
+TEST_F(RenditionTest, AChangeThatAllGainsShareHasNoEffect) {
+  add_singer(make_voice(4, -30));
+  const MixPlan expected = plan()->plan;
+  for (const int gain_db : {-119, -60, 40}) {
+    SCOPED_TRACE(gain_db);
+    const MixPlan edited =
+        plan(fmt::format(R"({{"singers": [{{"member_id": 1, "gain_db": {}}}]}})", gain_db))->plan;
+    EXPECT_NEAR(edited.voices[0].gain * edited.master_gain,
+                expected.voices[0].gain * expected.master_gain, 0.01);
+    EXPECT_NEAR(edited.get_rest_gain(edited.voices[0]), expected.get_rest_gain(expected.voices[0]),
+                0.01);
+  }
+}
+
 TEST_F(RenditionTest, AppliesTheSavedPanOffsetPassAndTrim) {
   const Samples first_pass = make_voice(4, -25, 1);
   const Samples other_voice = make_voice(4, -25, 3);
