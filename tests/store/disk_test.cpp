@@ -298,6 +298,35 @@ TEST_F(SlowLargeIndex, SelectivePurgeRemovesTheHashFromEveryLevelAndKeepsTheStat
   }));
 }
 
+TEST_F(SlowLargeIndex, SelectivePurgeRemovesAHashWhosePrefixTheLastLevelLacks) {
+  const auto make_state = [](uint32_t index, const std::string& user_id) {
+    auto state = make_take_message<pb::TakeState>({SeededRandom(index)(), 1});
+    state.add_users()->set_user_hash(hash_user_id(user_id));
+    return state;
+  };
+  for (uint32_t round = 1; round <= 15; ++round) {
+    ASSERT_TRUE(run_write([&](DiskTransaction& transaction) {
+      for (uint32_t index = round * 4000; index < (round + 1) * 4000; ++index) {
+        pb::TakeState state = make_state(index, std::to_string(index % 100));
+        state.set_manifest_id(index / 100 % 2);
+        update_derived_keys(transaction, {}, state);
+        transaction.write_record(make_take_key(TakeIndex::kStates, to_take_id(state.take())),
+                                 std::string(4000, 's'));
+      }
+    }));
+  }
+  pb::TakeState state = make_state(0, "new user");
+  const std::string user_hash = state.users(0).user_hash();
+  const auto write_state = [&](DiskTransaction& transaction) { apply_state(transaction, state); };
+  ASSERT_TRUE(run_write(write_state));
+  state.set_manifest_id(1);
+  ASSERT_TRUE(run_write(write_state));
+  ASSERT_TRUE(is_in_an_index_file(user_hash));
+  state.add_erased_member_ids(0);
+  ASSERT_TRUE(run_write(write_state));
+  EXPECT_TRUE(wait_until([&] { return !is_in_an_index_file(user_hash); }));
+}
+
 TEST(Database, EveryReplacedBlobIsQueuedForErasureInAnyOrderOfKeys) {
   const auto directory = *platform::create_temporary_directory();
   Database database(*directory / "takes", *rocksdb::Env::Default());

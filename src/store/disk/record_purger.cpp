@@ -54,15 +54,36 @@ rocksdb::Status delete_purge_requests(rocksdb::DB& index, const PurgeRequests& r
   return status.ok() ? index.Write({}, &batch) : status;
 }
 
-rocksdb::Status compact_range(rocksdb::DB& index, rocksdb::Slice first_key, rocksdb::Slice end_key,
+/// CompactRange() stops at the deepest level that has a key in the range. A tombstone, whose key
+/// has the user's hash, then stays for as long as a deeper table spans it.
+void extend_to_last_level(rocksdb::DB& index, std::string& first_key, std::string& end_key) {
+  std::vector<rocksdb::LiveFileMetaData> tables;
+  index.GetLiveFilesMetaData(&tables);
+  if (tables.empty()) return;
+  const int last_level = std::ranges::max(tables, {}, &rocksdb::LiveFileMetaData::level).level;
+  std::set<std::string> boundary_keys;
+  for (const rocksdb::LiveFileMetaData& table : tables) {
+    if (table.level == last_level) boundary_keys.insert({table.smallestkey, table.largestkey});
+  }
+  const auto next_key = boundary_keys.lower_bound(first_key);
+  if (next_key == boundary_keys.end()) {
+    first_key = *boundary_keys.rbegin();
+  } else {
+    end_key = std::max(end_key, *next_key);
+  }
+}
+
+rocksdb::Status compact_range(rocksdb::DB& index, std::string first_key, std::string end_key,
                               std::atomic<bool>& is_canceled) {
+  extend_to_last_level(index, first_key, end_key);
   rocksdb::CompactRangeOptions options;
   options.exclusive_manual_compaction = false;
   options.allow_write_stall = true;
   options.canceled = &is_canceled;
   // A table that only moves to the last level keeps the keys of its deleted records.
   options.bottommost_level_compaction = rocksdb::BottommostLevelCompaction::kForce;
-  return index.CompactRange(options, &first_key, &end_key);
+  const rocksdb::Range range(first_key, end_key);
+  return index.CompactRange(options, &range.start, &range.limit);
 }
 
 struct TableRewrite {
@@ -226,7 +247,8 @@ rocksdb::Status RecordPurger::purge_records(rocksdb::DB& index, const ChangeRunn
   } else {
     // This also deletes the write-ahead logs, which CompactRange() may leave.
     status = index.Flush({});
-    if (status.ok()) status = compact_range(index, range.start, range.limit, is_canceled);
+    if (status.ok())
+      status = compact_range(index, range.start.ToString(), range.limit.ToString(), is_canceled);
   }
   if (status.ok()) status = change_index([&] { return delete_purge_requests(index, requests); });
   // The index's manifest lists the compaction's input tables until the next change.
