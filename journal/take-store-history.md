@@ -40,9 +40,14 @@ Only the tables from `t` to `v` are cut at 2 MB, so 10 million takes need 1,200 
 merging level 0 into the base level, which any flush causes sooner or later, 20 MB for the ten states, and 90 MB for the user index, with the compactions that
 it set off. Writing level 0 to a new level above the base would save the first part, but RocksDB 7.8 then keeps that level.
 
+**Bug:** the first selective purge left the hash of a user whose two bytes no key of the last level shared, which is most new users of a store with few. `CompactRange` stops at the
+deepest level that has a key in the range, and keeps a tombstone while a deeper table spans it. A background compaction can also move keys below that level (RocksDB's issue 7983).
+The range now extends to a key of the last level.
+
 ## Periodic work
 
 - Retention reads the archive's queues, which list every readable take by the time of its end, whether or not there is an archive.
+  It deleted one take per commit, 20 a second however small. Takes now share a commit up to 1,200 blobs: 1,000 small ones go within 3 s, where 802 were left before (simulated).
 - The scrubber's rate was in bytes, so tiny chunks cost 60,000 lookups and checksums a second (calculated). A blob now counts as at least 2 kB.
 - A poll of a work queue steps over the queue's tombstones, and a rebuild leaves one per take. A table with over 8,192 is now compacted. Applying that to level 0 too
   cost a rebuild 16% more CPU. RocksDB's own collector would also count the tombstones of archived chunks, and rewrite the whole blob index at each flush.

@@ -377,6 +377,22 @@ TEST(Removal, RetentionDeletesOnlyExpiredTakes) {
   EXPECT_TRUE(cluster.verify_take(new_id));
 }
 
+TEST(Removal, RetentionDeletesManySmallTakesPerCommit) {
+  StoreCluster cluster(3, 1, {.retention = 100s});
+  for (uint32_t number = 0; number < 1000; ++number) {
+    const TakeId take_id = cluster.draw_take_id();
+    cluster.append_range(take_id, 0, 1);
+    cluster.start_seal(make_description(take_id, 1));
+    cluster.run_for(5ms);
+  }
+  cluster.run_for(10s);
+  ASSERT_EQ(cluster.count_copies().size(), 2000);
+  for (StoreCluster::Store& store : cluster.stores) store.disk.set_sync_delay(50ms);
+  // The last take expires after 90 s, and a sweep starts every 10 s.
+  cluster.run_for(103s);
+  EXPECT_EQ(cluster.count_copies().size(), 0);
+}
+
 TEST(Removal, OneStoreWithAWrongClockOrRetentionDeletesNothing) {
   StoreCluster cluster(3, 1, {.retention = 1h});
   const TakeId take_id = cluster.record_takes(1)[0];

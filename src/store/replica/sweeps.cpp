@@ -17,8 +17,12 @@ constexpr Duration kRevisionDelay = 2s;
 constexpr Duration kFallbackRevisionDelay = 6s;
 constexpr size_t kMaxPendingRevisions = 192;
 constexpr Duration kMaxRetentionSweepInterval = 10min;
-/// Removing a four-minute take from the index delays its commit, and so live saves, by about 10 ms.
-constexpr size_t kRetentionConcurrency = 1;
+/// The takes of one batch share a commit, which this many blobs, those of a four-minute take, delay
+/// by about 10 ms. So do the takes' other keys, which count as kBlobsPerTakeState.
+constexpr size_t kBlobsPerRetentionBatch = 1200;
+constexpr size_t kBlobsPerTakeState = 20;
+/// A page has the expired takes of whole groups.
+constexpr size_t kMinRetentionPageTakes = 1024;
 
 /// Returns true once all three replicas have confirmed the same round of offers. Waits for those
 /// that are still verifying the take, so that their work on other takes does not accumulate.
@@ -128,15 +132,29 @@ Detached revise_after_delay(Replica& replica, Sealer& sealer, TakeId take_id,
   busy_takes.erase(take_id);
 }
 
-Future<Status> delete_if_expired(Replica& replica, ChangeFeed& change_feed, TakeId take_id,
-                                 int64_t cutoff_unix_ms) {
-  pb::TakeState state;
-  const auto read_own_state = [&](DiskReader& reader) { state = read_state(reader, take_id); };
-  const Status status = co_await replica.run_read(read_own_state);
-  if (!status || !is_readable(state) || get_finish_unix_ms(state) >= cutoff_unix_ms)
-    co_return status;
-  state.set_is_deleted(true);
-  co_return co_await change_feed.publish_state(state);
+/// Deletes those that are still readable and have finished before `cutoff_unix_ms`.
+Future<Status> delete_in_batches(Replica& replica, ChangeFeed& change_feed,
+                                 std::vector<TakeId> take_ids, int64_t cutoff_unix_ms) {
+  size_t next_index = 0;
+  std::vector<pb::TakeState> batch;
+  const auto read_batch = [&](DiskReader& reader) {
+    batch.clear();
+    for (size_t blob_count = 0; next_index < take_ids.size(); ++next_index) {
+      pb::TakeState state = read_state(reader, take_ids[next_index]);
+      if (!is_readable(state) || get_finish_unix_ms(state) >= cutoff_unix_ms) continue;
+      blob_count += kBlobsPerTakeState + list_blobs(reader, take_ids[next_index]).size();
+      if (blob_count > kBlobsPerRetentionBatch && !batch.empty()) return;
+      state.set_is_deleted(true);
+      batch.push_back(std::move(state));
+    }
+  };
+  const auto delete_one = [&](size_t index) { return change_feed.publish_state(batch[index]); };
+  Status status;
+  while (status && next_index < take_ids.size()) {
+    status = co_await replica.run_read(read_batch);
+    if (status) status = co_await run_concurrently(batch.size(), batch.size(), delete_one);
+  }
+  co_return status;
 }
 
 }  // namespace
@@ -223,17 +241,18 @@ Detached delete_expired_takes(Replica& replica, ChangeFeed& change_feed,
     const int64_t cutoff_unix_ms = std::min(change_feed.get_retention_cutoff_unix_ms(),
                                             synchronizer.get_peer_retention_cutoff_unix_ms());
     const auto group_indexes = to_group_indexes(replica.get_current_groups());
-    for (const uint32_t group_index : group_indexes) {
+    for (int next_index = 0; next_index < group_indexes.size();) {
       std::vector<TakeId> take_ids;
       const auto list_expired = [&](DiskReader& reader) {
-        take_ids = list_takes_finished_before(reader, group_index, cutoff_unix_ms);
-      };
-      const auto delete_one = [&](size_t index) {
-        return delete_if_expired(replica, change_feed, take_ids[index], cutoff_unix_ms);
+        while (next_index < group_indexes.size() && take_ids.size() < kMinRetentionPageTakes) {
+          std::ranges::copy(
+              list_takes_finished_before(reader, group_indexes[next_index++], cutoff_unix_ms),
+              std::back_inserter(take_ids));
+        }
       };
       Status status = co_await replica.run_read(list_expired);
       if (status)
-        status = co_await run_concurrently(take_ids.size(), kRetentionConcurrency, delete_one);
+        status = co_await delete_in_batches(replica, change_feed, take_ids, cutoff_unix_ms);
       if (!status) break;
     }
   }
