@@ -25,7 +25,7 @@ These were rejected on paper.
 | 1 | List the bucket for every read | Every read would fail in an outage, and pay a request |
 | 2 | A flag for a superseded take, and a merge of whole stems | A second path beside that of late chunks |
 | 3 | Write a tombstone for each take that the erasure finds | After a failed erasure or deletion, the stores no longer list the take, so the repetition finds nothing |
-| 3 | One record per user, with a time | Keeps the user's hash for good, and a wrong clock erases later takes. It would also cover a newer disk that returns after an erasure on rolled-back ones, which remains open |
+| 3 | One record per user, with a time | Keeps the user's hash for good, and a wrong clock erases later takes. It would also cover a newer disk that returns after an erasure on rolled-back ones, which [remains open](bug-WRONG-111-abandoned-disk-returns-erased-user.md) |
 | 4 | The time in the disk's identity, spread by polls | New code for rebuilds and moves. As the state of an unused take id, it travels like any other |
 
 ## Wrong guesses
@@ -36,6 +36,11 @@ These were rejected on paper.
 - An old disk can return a state whose chunks no replica has any more. Reads gave `data_loss` although the bucket had the take (seed 710).
 - Each replica expires states by its own timer, so comparisons would copy them back and forth. They skip expired ones.
 - The tests' reader was meant to archive nothing, but took all groups while no coordinator ran. That made the first test of the erasure pass.
+- Rule 4 compared a take's own times only for markers. A tombstone had the coordinator's time, so with that clock a minute behind, one old disk brought a deleted take back after the expiry. It now has the latest time of the coordinator and the stores.
+- "No replica has restarted" did not show that the disks are current: after a rollback of a group's three, moves copied their states to stores that had never restarted, and those served an erased user. Joining a group now counts as a restart.
+- The queue of removals was added without a new version of the index's derived keys, so an erasure did not wait for the removals of an earlier version.
+- A marker has no users, so an erasure missed a late chunk of a member whom the archive lacks, and called itself complete. Dropping such chunks could lose saved frames of a disk that returns, so erasures are incomplete while a store reports one.
+- The model's `is_kept` came to count any chunk on a store, readable or not, and no longer noticed a missing freeze. It does so now only after a rollback or a missed chunk.
 
 ## Evidence
 

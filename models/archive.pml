@@ -28,13 +28,13 @@
 //
 // Planted faults:
 // fail "is_kept": -E -DUPLOADS -DSKIPS_READ_BACK
+// fail "is_kept": -E -DUPLOADS -DSKIPS_FREEZE
 // fail "is_kept": -E -DUPLOADS -DIGNORES_FINAL_REVISION
 // fail "is_kept": -E -DUPLOADS -DOVERWRITES_REVISION
 // fail "is_kept": -E -DMISSES -DMARKER_DROPS_ALL_CHUNKS
 // fail "is_kept": -E -DMISSES -DEXPIRES_WITH_CHUNKS
 // fail "is_kept": -E -DROLLS_BACK -DUPLOADS -DCOMPARES_FINAL_NUMBER
 // fail "is_kept": -E -DROLLS_BACK -DUPLOADS -DSUPERSEDING_DROPS_CHUNKS
-// fail "is_current": -E -DUPLOADS -DSKIPS_FREEZE
 // fail "is_current": -E -DROLLS_BACK -DUPLOADS -DCHECKS_ONLY_REMOVALS
 // fail "is_current": -E -DROLLS_BACK -DUPLOADS -DCOMPARES_ONLY_NUMBERS
 // fail "is_removed": -E -DERASES -DREADS_BEFORE_INDEXING -DSKIPS_UNARCHIVED_REMOVALS
@@ -93,6 +93,12 @@ bool is_kept = true, is_removed = true, is_monotonic = true, is_current = true;
 #define BUCKET_FRAMES (archived[NEWEST] & audio_frames)
 #define READ_FRAMES (IS_MASKED -> 0 : (READS_BUCKET -> BUCKET_FRAMES : content[revision]))
 #define STORED_FRAMES ((IS_ON_STORES -> content[revision] : 0) | late_frames | missed_frames)
+// Only a rollback or a missed chunk may leave a frame of a moved take unreadable until its merge.
+#if defined(ROLLS_BACK) || defined(MISSES)
+#define KEPT_FRAMES (READ_FRAMES | STORED_FRAMES)
+#else
+#define KEPT_FRAMES (READ_FRAMES | (READS_BUCKET -> 0 : late_frames))
+#endif
 
 inline put_revision(number, frames) {
 #ifdef OVERWRITES_REVISION
@@ -326,7 +332,7 @@ proctype Reader() {
   do
   :: atomic {
        is_kept = is_cluster_lost || is_removal_started ||
-                 ((READ_FRAMES | STORED_FRAMES) & acknowledged_frames) == acknowledged_frames;
+                 (KEPT_FRAMES & acknowledged_frames) == acknowledged_frames;
        is_removed = !is_removal_acknowledged || READ_FRAMES == 0;
        is_monotonic = is_cluster_lost || was_rolled_back || !was_removal_read || READ_FRAMES == 0;
        was_removal_read = was_removal_read || (is_removal_started && (is_erased || is_deleted));

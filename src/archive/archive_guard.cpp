@@ -82,8 +82,10 @@ Future<Status> ArchiveGuard::check_identity() {
 Future<Status> ArchiveGuard::check_bucket() {
   const Time start_time = environment_.scheduler.now();
   Status status = co_await check_identity();
-  // Another coordinator can have created or registered the identity at the same time.
-  if (status.has_error(ErrorCode::kConflict)) status = co_await check_identity();
+  // A concurrent check can win the identity's creation, and then also its registration.
+  for (int retry_count = 0; retry_count < 2 && status.has_error(ErrorCode::kConflict);
+       ++retry_count)
+    status = co_await check_identity();
   if (status) status = co_await bucket_.check_settings();
   is_usable_ = static_cast<bool>(status);
   next_check_time_ = status ? start_time + kBucketCheckInterval : Time::min();

@@ -99,9 +99,10 @@ Future<Result<bool>> is_superseded(store::TakeCatalog& catalog, ArchiveReader& r
 
 BucketCheck StateChecker::get_check(const QuorumState& current, int64_t start_unix_ms) const {
   // After the expiry of a state, one old disk can give every replica an earlier one.
-  if (start_unix_ms <= current.expired_unix_ms || start_unix_ms <= current.min_disk_open_unix_ms)
+  if (start_unix_ms <= current.expired_unix_ms ||
+      start_unix_ms <= current.min_holding_start_unix_ms)
     return BucketCheck::kRequired;
-  return start_unix_ms <= current.max_disk_open_unix_ms && guard_.is_usable()
+  return start_unix_ms <= current.max_holding_start_unix_ms && guard_.is_usable()
              ? BucketCheck::kOptional
              : BucketCheck::kNone;
 }

@@ -120,9 +120,11 @@ bool ArchiveCluster::append_to_replica(size_t store_index, const store::FrameId&
   std::string blob = store::start_blob();
   store::append_chunk_frame(blob, {frame.member_id, frame.frame_index, payload});
   pb::AppendRequest request;
-  *request.add_chunks() = store::finish_member_chunk(
-      blob, frame.take_id, {frame.segment},
-      store::make_description(frame.take_id, 0).participants(frame.member_id - 1));
+  pb::Participant participant;
+  participant.set_member_id(frame.member_id);
+  participant.set_user_id(fmt::format("user-{}", frame.member_id));
+  *request.add_chunks() =
+      store::finish_member_chunk(blob, frame.take_id, {frame.segment}, participant);
   request.add_group_epochs(store::get_group(*get_map(), frame.take_id.room_id).epoch());
   const auto response = wait_for(call_store<pb::AppendResponse>(store_index, request, 1s));
   return response && response->outcomes(0) == pb::APPEND_SYNCED;

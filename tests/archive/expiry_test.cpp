@@ -95,6 +95,29 @@ TEST_P(ArchiveExpiryOldDisk, BringsBackNoRemovalAndNoOlderRevision) {
   EXPECT_THAT(cluster.count_copies(), testing::IsEmpty());
 }
 
+TEST(ArchiveExpiry, CoversATakeWhoseDeletionACoordinatorWithASlowClockHasArchived) {
+  ArchiveCluster cluster;
+  cluster.advance_coordinator_clocks(-1min);
+  cluster.start_coordinators({.is_durable = true, .keep_duration = 24h});
+  const TakeId take_id = cluster.record_take();
+  cluster.run_for(10s);
+  const auto images = cluster.copy_disks();
+  ASSERT_TRUE(cluster.wait_for(cluster.get_client().delete_take(take_id)));
+  cluster.run_for(10s);
+  cluster.advance_store_clocks(store::kUploadEnd);
+  cluster.run_for(3min);
+  ASSERT_THAT(cluster.list_stored_takes(), testing::IsEmpty());
+
+  // The other two replicas copy the take, and then answer alone.
+  cluster.advance_store_clocks(-store::kUploadEnd);
+  cluster.stores[0].disk.restore_image(images[0]);
+  cluster.run_for(2min);
+  cluster.kill_store(0);
+  ASSERT_TRUE(store::is_readable(cluster.read_state(take_id)));
+  EXPECT_TRUE(
+      cluster.wait_for(cluster.get_client().get_manifest(take_id)).has_error(ErrorCode::kNotFound));
+}
+
 TEST(ArchiveExpiry, LeavesRecentTakesReadableWithoutTheBucket) {
   ArchiveCluster cluster;
   const TakeId expired_id = cluster.record_take();

@@ -181,6 +181,26 @@ TEST_P(ArchiveRemoval, ReachesAChunkThatTheArchiveLacksAndThatIsKeptUntilThen) {
   EXPECT_THAT(cluster.count_copies(), testing::IsEmpty());
 }
 
+TEST(ArchiveErasure, IsIncompleteWhileAStoreHasAChunkOfAMemberWhomTheArchiveLacks) {
+  ArchiveCluster cluster;
+  store::StoreClient& client = cluster.get_client();
+  const TakeId take_id = cluster.record_take();
+  cluster.run_for(2s);
+  ASSERT_TRUE(cluster.append_to_replica(0, {take_id, 3, take_id.number, 50}));
+  cluster.kill_store(0);
+  cluster.start_coordinators();
+  ASSERT_TRUE(cluster.wait_until_moved({take_id}));
+  cluster.start_store(0);
+  cluster.run_for(1min);
+  EXPECT_TRUE(cluster.wait_for(client.erase_user("user-3"))->has_late_chunks);
+  EXPECT_EQ(cluster.count_copies().size(), 1);
+
+  ASSERT_TRUE(cluster.wait_for(client.delete_take(take_id)));
+  cluster.run_for(10s);
+  EXPECT_FALSE(cluster.wait_for(client.erase_user("user-3"))->has_late_chunks);
+  EXPECT_THAT(cluster.count_copies(), testing::IsEmpty());
+}
+
 TEST(ArchiveErasure, IsNotUndoneByACopyFromAReplicaThatMissedIt) {
   for (const std::string stale_id : {"store-0", "store-1", "store-2"}) {
     ArchiveCluster cluster;

@@ -3,6 +3,7 @@
 #include "archive/layout.h"
 #include "store/client/take_catalog.h"
 #include "tests/archive/archive_cluster.h"
+#include "tests/known_issue.h"
 
 // All three disks of a group return to an earlier state, which the operator accepts.
 
@@ -141,6 +142,94 @@ TEST_P(ArchiveErasureRollback, DoesNotBringBackTheUserOfATakeThatWasNotCopied) {
   cluster.start_coordinators();
   ASSERT_TRUE(cluster.wait_until_moved({take_id}));
   EXPECT_THAT(cluster.find_objects("user-2"), testing::IsEmpty());
+}
+
+TEST(ArchiveErasure, IsNotUndoneByOldDisksWhoseGroupMovesToStoresThatNeverRestarted) {
+  ArchiveCluster cluster;
+  const auto drain_store = [&](size_t index) {
+    ASSERT_TRUE(
+        cluster.wait_for(cluster.get_client().drain_store(cluster.stores[index].id, false)));
+    ASSERT_TRUE(cluster.wait_until_settled(10min));
+  };
+  for (const char* rack : {"x", "y", "z"}) cluster.add_store(rack);
+  ASSERT_TRUE(cluster.wait_until_settled(10min));
+  cluster.start_coordinators({.is_durable = true, .keep_duration = 24h});
+  const TakeId take_id = cluster.record_take();
+  cluster.run_for(10s);
+  const auto images = cluster.copy_disks();
+  ASSERT_TRUE(cluster.wait_for(cluster.get_client().erase_user("user-2")));
+
+  const store::MapPointer map = cluster.get_map();
+  std::vector<size_t> replica_indexes;
+  for (const auto index : store::get_replicas(store::get_group(*map, take_id.room_id))) {
+    const auto store =
+        std::ranges::find(cluster.stores, map->stores(index).node_id(), &ArchiveCluster::Store::id);
+    replica_indexes.push_back(store - cluster.stores.begin());
+    cluster.kill_store(replica_indexes.back());
+  }
+  cluster.options.accepts_data_loss = true;
+  for (const size_t index : replica_indexes) {
+    cluster.stores[index].disk.restore_image(images[index]);
+    cluster.start_store(index);
+  }
+  ASSERT_TRUE(cluster.wait_until_settled(10min));
+  for (const size_t index : replica_indexes) drain_store(index);
+  ASSERT_EQ(cluster.read_state(take_id).erased_member_ids_size(), 0);
+  EXPECT_TRUE(cluster.wait_for(cluster.get_client().read_stem(take_id, 2, {}))
+                  .has_error(ErrorCode::kNotFound));
+}
+
+TEST(ArchiveErasure, IsNotUndoneByTheRollbackOfAnIndexWithoutTheQueueOfRemovals) {
+  ArchiveCluster cluster;
+  const TakeId take_id = cluster.record_take();
+  const auto images = cluster.copy_disks();
+  ASSERT_TRUE(cluster.wait_for(cluster.plain_client->delete_take(take_id)));
+  auto earlier_format_images = cluster.copy_disks();
+  for (harness::SimulatedDisk::Image& image : earlier_format_images) {
+    const std::string prefix{'a', static_cast<char>(pb::ARCHIVE_QUEUE_REMOVED)};
+    ASSERT_EQ(
+        std::erase_if(image, [&](const auto& entry) { return entry.first.starts_with(prefix); }),
+        1);
+    image.at("h").bytes = "2";
+  }
+  cluster.restore_disks(earlier_format_images);
+  ASSERT_TRUE(cluster.wait_for(cluster.get_client().erase_user("user-2")));
+  cluster.restore_disks(images);
+  EXPECT_TRUE(cluster.wait_for(cluster.get_client().read_stem(take_id, 2, {}))
+                  .has_error(ErrorCode::kNotFound));
+}
+
+TEST(ArchiveErasure, CoversATakeOnADiskThatWasGivenUpAndReturns) {
+  ArchiveCluster cluster;
+  store::StoreClient& client = cluster.get_client();
+  const auto old_images = cluster.copy_disks();
+  const TakeId take_id = cluster.record_take();
+  const auto new_images = cluster.copy_disks();
+  cluster.restore_disks(old_images);
+  ASSERT_TRUE(cluster.wait_for(client.erase_user("user-2")));
+  cluster.kill_store(0);
+  cluster.stores[0].disk.restore_image(new_images[0]);
+  cluster.start_store(0);
+  ASSERT_TRUE(cluster.wait_until_settled());
+  ASSERT_TRUE(cluster.wait_for(client.read_stem(take_id, 1, {})));
+  EXPECT_KNOWN_ISSUE("WRONG-111", EXPECT_FALSE(cluster.wait_for(client.read_stem(take_id, 2, {}))));
+  ASSERT_TRUE(cluster.wait_for(client.erase_user("user-2")));
+  EXPECT_FALSE(cluster.wait_for(client.read_stem(take_id, 2, {})));
+}
+
+TEST(ArchiveErasure, IsNotUndoneByOldDisksOfStoresWithSlowClocks) {
+  ArchiveCluster cluster;
+  store::StoreClient& client = cluster.get_client();
+  cluster.start_coordinators({.is_durable = true, .keep_duration = 24h});
+  const TakeId take_id = cluster.record_take();
+  cluster.run_for(10s);
+  const auto images = cluster.copy_disks();
+  ASSERT_TRUE(cluster.wait_for(client.erase_user("user-2")));
+  cluster.restore_disks(images);
+  cluster.advance_store_clocks(-1h);
+  EXPECT_KNOWN_ISSUE("WRONG-112", EXPECT_FALSE(cluster.wait_for(client.read_stem(take_id, 2, {}))));
+  cluster.advance_store_clocks(1h);
+  EXPECT_FALSE(cluster.wait_for(client.read_stem(take_id, 2, {})));
 }
 
 TEST(ArchiveErasure, IsNotUndoneByARollbackDuringTheCall) {

@@ -159,7 +159,10 @@ ApiReply TakeApi::erase_user(ApiRequest request) {
   api::Erasure erasure;
   erasure.set_is_complete(!rooms->is_active && *are_rooms_erased);
   erasure.set_erased_take_count(result->erased_take_count);
-  if (result->has_open_take || !result->damaged_store_ids.empty()) erasure.set_is_complete(false);
+  if (result->has_open_take || result->has_late_chunks || !result->damaged_store_ids.empty())
+    erasure.set_is_complete(false);
+  if (result->has_late_chunks)
+    log_warning("a user erasure is incomplete: a store has chunks that the archive lacks");
   for (const std::string& store_id : result->damaged_store_ids) {
     log_warning("a user erasure is incomplete: store {} has a damaged-* directory", store_id);
   }

@@ -31,6 +31,8 @@ struct UserErasure {
   bool has_open_take = false;
   /// Stores with quarantined files, which may hold the user's data.
   std::vector<std::string> damaged_store_ids;
+  /// A store has chunks of a moved take that the archive lacks. No index lists their users.
+  bool has_late_chunks = false;
 };
 
 /// Changes with everything that readers see of a finished take.

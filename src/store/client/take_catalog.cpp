@@ -22,9 +22,10 @@ QuorumState merge_answers(const pb::PlacementMap& map, TakeId take_id,
   for (const auto& [index, response] : answers) {
     result.state = merge_states(result.state, response.state());
     result.has_open_replica |= response.has_open_take();
-    const int64_t open_unix_ms = response.disk_open_unix_ms();
-    result.min_disk_open_unix_ms = std::min(result.min_disk_open_unix_ms, open_unix_ms);
-    result.max_disk_open_unix_ms = std::max(result.max_disk_open_unix_ms, open_unix_ms);
+    const int64_t start_unix_ms = response.holding_start_unix_ms();
+    result.min_holding_start_unix_ms = std::min(result.min_holding_start_unix_ms, start_unix_ms);
+    result.max_holding_start_unix_ms = std::max(result.max_holding_start_unix_ms, start_unix_ms);
+    result.wall_time_unix_ms = std::max(result.wall_time_unix_ms, response.wall_time_unix_ms());
     result.expired_unix_ms = std::max(result.expired_unix_ms, response.expired_unix_ms());
     if (!is_readable(response.state())) continue;
     result.addresses.push_back(map.stores(index).address());

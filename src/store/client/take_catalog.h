@@ -25,9 +25,12 @@ struct QuorumState {
   bool is_confirmed = false;
   /// A replica stores the take as open. An unknown take has an open `state` too.
   bool has_open_replica = false;
-  /// The earliest and the latest time at which a holder that has answered last opened its files.
-  int64_t min_disk_open_unix_ms = INT64_MAX;
-  int64_t max_disk_open_unix_ms = INT64_MIN;
+  /// The earliest and the latest time at which a holder that has answered last opened its files or
+  /// joined the group.
+  int64_t min_holding_start_unix_ms = INT64_MAX;
+  int64_t max_holding_start_unix_ms = INT64_MIN;
+  /// By the latest clock of the holders that have answered.
+  int64_t wall_time_unix_ms = 0;
   /// The states of the group's archived takes that ended up to this time can have expired, or 0.
   int64_t expired_unix_ms = 0;
 };

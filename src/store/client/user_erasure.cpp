@@ -69,6 +69,7 @@ Future<Result<UserErasure>> erase_user(TakeCatalog& catalog, std::string user_id
     if (report != snapshot->reports.end()) {
       if (report->second.has_quarantined_files())
         erasure.damaged_store_ids.push_back(store.node_id());
+      erasure.has_late_chunks |= report->second.has_late_chunks();
     } else if (is_present(store)) {
       co_return Error{ErrorCode::kUnknownOutcome, store.node_id() + " has no report in etcd yet"};
     }

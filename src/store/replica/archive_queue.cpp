@@ -45,6 +45,16 @@ void set_late_chunk_mark(DiskTransaction& transaction, TakeId take_id, bool is_m
   is_marked ? transaction.write_record(key, "") : transaction.delete_record(key);
 }
 
+bool has_late_chunk_marks(DiskReader& reader) {
+  const std::string prefix{kArchiveQueueTag, static_cast<char>(pb::ARCHIVE_QUEUE_LATE_CHUNKS)};
+  bool has_mark = false;
+  reader.scan_keys(prefix, get_prefix_end(prefix), [&](std::string_view, std::string_view) {
+    has_mark = true;
+    return false;
+  });
+  return has_mark;
+}
+
 std::vector<std::string> list_unarchived_removals(DiskReader& reader,
                                                   const pb::ListTakesRequest& request) {
   const std::string prefix{kArchiveQueueTag, static_cast<char>(pb::ARCHIVE_QUEUE_REMOVED)};

@@ -29,6 +29,7 @@ class ArchiveQueueService {
 /// Appends the keys of the queue entries that follow from `state`.
 void add_archive_queue_keys(const pb::TakeState& state, std::vector<std::string>& keys);
 void set_late_chunk_mark(DiskTransaction& transaction, TakeId take_id, bool is_marked);
+bool has_late_chunk_marks(DiskReader& reader);
 /// Like list_sort_keys().
 std::vector<std::string> list_unarchived_removals(DiskReader& reader,
                                                   const pb::ListTakesRequest& request);

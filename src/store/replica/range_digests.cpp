@@ -1,15 +1,17 @@
 #include "store/replica/range_digests.h"
 
 #include "protocol/crypto.h"
+#include "store/replica/archive_queue.h"
 #include "store/replica/take_table.h"
 
 namespace cuckoo::store {
 namespace {
 
 constexpr char kDigestTag = 'h';
-/// Exists once every group has digests, and since version 2 all keys of update_derived_keys().
+/// Exists once every group has digests, and all keys of update_derived_keys(). Version 3 adds
+/// ARCHIVE_QUEUE_REMOVED and ARCHIVE_QUEUE_LATE_CHUNKS.
 constexpr std::string_view kDigestVersionKey = "h";
-constexpr std::string_view kDigestVersion = "2";
+constexpr std::string_view kDigestVersion = "3";
 /// A transaction of rebuild_digests() starts no further group after this many takes.
 constexpr size_t kRebuildBatchTakes = 100'000;
 
@@ -80,6 +82,8 @@ size_t rebuild_group_digests(DiskTransaction& transaction, uint32_t group_index)
   for (std::vector<pb::TakeState> states; !(states = list_states(transaction, query)).empty();) {
     for (const pb::TakeState& state : states) {
       update_derived_keys(transaction, {}, state);
+      if (const TakeId take_id = to_take_id(state.take()); is_moved(state))
+        set_late_chunk_mark(transaction, take_id, has_blobs(transaction, take_id));
       const Digest digest = compute_state_digest(state);
       for (size_t size = 1; size <= kMaxRangePrefixBytes; ++size)
         digests[make_digest_key(size, state)].add_digest(digest);

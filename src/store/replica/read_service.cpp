@@ -101,11 +101,12 @@ Future<Result<pb::PlacementMap>> ReadService::get_placement_map(pb::PlacementMap
 
 Future<Result<pb::TakeStateResponse>> ReadService::get_take_state(pb::TakeStateRequest request) {
   pb::TakeStateResponse response;
-  response.set_trust(replica_.trust.get_group_trust(get_group_index(request.take().room_id()),
-                                                    Comparison::kStates));
+  const uint32_t group_index = get_group_index(request.take().room_id());
+  response.set_trust(replica_.trust.get_group_trust(group_index, Comparison::kStates));
   const Scheduler& scheduler = replica_.environment.scheduler;
-  response.set_disk_open_unix_ms(
-      to_unix_ms(scheduler.get_wall_time() - (scheduler.now() - replica_.disk.get_open_time())));
+  const Duration holding_duration = scheduler.now() - replica_.trust.get_holding_start(group_index);
+  response.set_holding_start_unix_ms(to_unix_ms(scheduler.get_wall_time() - holding_duration));
+  response.set_wall_time_unix_ms(to_unix_ms(scheduler.get_wall_time()));
   const auto read_record = [&](DiskReader& reader) {
     // Read first, so that a take which is sealed meanwhile is not missed by both reads.
     response.set_has_open_take(

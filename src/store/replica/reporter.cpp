@@ -2,6 +2,7 @@
 
 #include "base/log.h"
 #include "store/client/store_transport.h"
+#include "store/replica/archive_queue.h"
 
 namespace cuckoo::store {
 namespace {
@@ -27,6 +28,7 @@ void count_takes(DiskReader& reader, pb::StoreReport& report) {
   *report.mutable_incomplete_groups() = to_group_indexes(incomplete_groups);
   report.set_incomplete_take_count(incomplete_count);
   report.set_has_takes(!list_takes(reader, TakeIndex::kStates, {.limit = 1}).empty());
+  report.set_has_late_chunks(has_late_chunk_marks(reader));
 }
 
 }  // namespace

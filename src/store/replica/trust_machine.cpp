@@ -183,6 +183,7 @@ void TrustMachine::apply_map() {
     const size_t set_count = own_index ? std::ranges::count(group.store_indexes(), *own_index) : 0;
     const bool is_current = own_index && std::ranges::count(get_replicas(group), *own_index) != 0;
     held_groups_[group_index] = set_count != 0;
+    if (!previous_groups[group_index]) join_times_[group_index] = scheduler_.now();
     has_seen_move_ |= set_count != 0 && has_earlier_replicas(group);
     current_groups_[group_index] = is_current;
     joined_groups_[group_index] =

@@ -49,6 +49,11 @@ class TrustMachine {
   GroupSet get_uncounted_groups();
   /// Fails with kUnavailable if the room's group is one of those.
   Status check_counted(RoomId room_id);
+  /// Since then the store has held the group on its present disk. What it has from before is from
+  /// that disk or from other stores, and so can be from older disks.
+  [[nodiscard]] Time get_holding_start(uint32_t group_index) const {
+    return std::max(disk_.get_open_time(), join_times_[group_index]);
+  }
   /// True if one of the store's groups has had an earlier replica set since the disk was opened.
   [[nodiscard]] bool has_seen_move() const { return has_seen_move_; }
 
@@ -80,6 +85,8 @@ class TrustMachine {
   bool has_seen_move_ = false;
   GroupSet current_groups_;
   GroupSet held_groups_;
+  /// When each group last entered held_groups_.
+  std::array<Time, kGroupCount> join_times_{};
   /// Current groups with an earlier replica set that lacks this store.
   GroupSet joined_groups_;
   GroupSet unsynchronized_groups_;
