@@ -7,6 +7,7 @@
 #include <future>
 
 #include "harness/load/cluster.h"
+#include "tests/known_issue.h"
 
 namespace cuckoo::test {
 namespace {
@@ -76,7 +77,13 @@ TEST(DISABLED_ClusterGrowthTest, NoNodeHasMoreTrafficWith1000MixersThanWith300) 
     // Periods of different lengths do not divide the counting period alike.
     constexpr double kTolerance = 1.05;
     fmt::print("{} a second: {:.0f}, then {:.0f}\n", name, small_rate, large_rate);
-    EXPECT_LE(large_rate, small_rate * kTolerance) << name;
+    if (name == "store bytes") {
+      // They grow by 9%, because one store reads every store's report.
+      EXPECT_KNOWN_ISSUE("MISS-92", EXPECT_LE(large_rate, small_rate * kTolerance));
+      EXPECT_LE(large_rate, small_rate * 1.09 * kTolerance) << name;
+    } else {
+      EXPECT_LE(large_rate, small_rate * kTolerance) << name;
+    }
   };
   expect_no_growth("heartbeats", get_heartbeat_rate(small), get_heartbeat_rate(large));
   for (const load::Role role : {load::Role::kMixer, load::Role::kStore, load::Role::kCoordinator}) {
