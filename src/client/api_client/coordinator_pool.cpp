@@ -158,7 +158,11 @@ class CoordinatorPool::Call : public std::enable_shared_from_this<Call> {
     promise_.resolve(*error_);
   }
 
-  void report_rejection(const Error& error) {
+  void report_rejection(Error error) {
+    // A coordinator that sheds a creation has not looked for the room of another attempt.
+    if (policy_.rejection_delay > 0s && error.code == ErrorCode::kRateLimited &&
+        (may_have_effect_ || pending_count_ != 0))
+      error.code = ErrorCode::kUnknownOutcome;
     const Time report_time = start_time_ + policy_.rejection_delay;
     if (pending_count_ == 0 || report_time <= pool_->scheduler.now())
       return promise_.resolve(error);

@@ -102,6 +102,22 @@ TEST_F(CoordinatorPoolTest, SlowSuccessOverridesAnEarlierRejection) {
   EXPECT_TRUE(send_command());
 }
 
+TEST_F(CoordinatorPoolTest, ShedCreationIsUnknownIfAnotherAttemptMayHaveSucceeded) {
+  const http::Response shed = api::make_error_response({ErrorCode::kRateLimited, "overloaded"});
+  const Error broken_connection{ErrorCode::kUnknownOutcome, "connection reset"};
+  for (const auto& [first_reply, expected_code] :
+       {std::pair{ScriptedReply{1ms, broken_connection}, ErrorCode::kUnknownOutcome},
+        {{4s, broken_connection}, ErrorCode::kUnknownOutcome},
+        {{1ms, refused_connection}, ErrorCode::kRateLimited},
+        {{500ms, shed}, ErrorCode::kRateLimited}}) {
+    const CoordinatorPool new_pool(process, *this, {"a", "b"}, "key", 0);
+    replies = {{"a", first_reply}, {"b", {1ms, shed}}};
+    const auto reply = world.wait_for(new_pool.send_request({}, {.rejection_delay = 980ms}), 1s);
+    EXPECT_EQ(reply.error().code, expected_code);
+    world.run_for(5s);
+  }
+}
+
 TEST_F(CoordinatorPoolTest, TimeoutAfterASuccessIsIgnored) {
   replies["b"] = {1ms, http::Response()};
   auto reply = pool.send_request({}, {});
