@@ -23,9 +23,10 @@ build_preset() {
   nice ninja -C "build/$preset" -j "$job_count" -k 0 "$@"
 }
 
-# extract_commands PAGE PATTERN: prints the code blocks of docs/PAGE.md that match PATTERN.
+# extract_commands PAGE PATTERN: prints the shell blocks of docs/PAGE.md that match PATTERN.
 extract_commands() {
-  awk -v RS='```[a-z]*\n' -v pattern="$2" 'NR % 2 == 0 && $0 ~ pattern' "docs/$1.md" | grep .
+  awk -v RS='```' -v pattern="$2" 'NR % 2 == 0 && sub(/^sh\n/, "") && $0 ~ pattern' "docs/$1.md" |
+    grep .
 }
 
 # download_debian_sources PACKAGE...: unpacks them in the current directory. Uses its own package

@@ -44,7 +44,8 @@ class ClientSocketsTest : public testing::TestWithParam<std::optional<ClientNetw
   std::unique_ptr<DatagramSender> send_name(const std::string& name) {
     auto endpoint = sockets.open_endpoint(
         working_set, [this, name](Time, const SocketAddress& source, ByteSpan datagram) {
-          EXPECT_EQ(source, server.address);
+          // Another test's mixer can still be sending to a port that this endpoint now has.
+          if (source != server.address) return;
           EXPECT_EQ(as_string_view(datagram), name);
           ++reply_count;
         });
