@@ -270,3 +270,17 @@ The build and the machines changed together between the first two, so neither ga
 - **Reading back** is limited by each coordinator's one thread. With a coordinator on every machine it took 41 s instead of 147.
 
 **Next question.** The fifth passed the checks of order, alignment, saving and admission. Do 7.5 million frames a second reach the stores while 200 mixers share one etcd? That needs the whole peak, once.
+
+### The whole peak
+
+It failed, and took 490 core-hours; docs/peak.md has the figures. **The question is not answered:** only 90,280 singers were admitted, who sent about 4.5 million frames a second.
+
+- **Choosing machines did not scale.** The 203rd best of 250 lost a core in the probe, against 0.2 for the 63rd of 87. So many guests probably load their own hosts. The probe showed this before the run, which should have been called off then.
+- **The first launch never became ready,** which cost about 70 core-hours. The harness waits until all mixers admit rooms in one poll of each coordinator in a row, and at the last poll one idle mixer called its control thread overloaded.
+  The second launch used an uncommitted change: 95% of the mixers, and 95% of the capacity, in a few polls.
+- **Admission refused 40% of the rooms,** from 11 s on, with an eighth of the seats taken. Commands timed out at the same time. Rooms arrived at about 700 a second, and etcd's machines used 4 to 6 of 8 cores, tunnels and a coordinator included.
+  Nodes logged over 3,000 changes of their etcd member and about 1,500 lease renewals that timed out, and etcd 48,000 replies to closed connections. Whether those reconnections sustain the overload is not tested.
+- **Stores were declared absent 41 times,** against one wipe and one kill.
+- **All unsaved and unread frames are of one shard.** Its load generator fell 2.8 s behind, which ends a shard without reading its takes. The disks were not examined. On the other 194, every frame was saved and read back.
+- **One mix frame failed `alignment`,** at two listeners: a seat's marker was not found. The history was not kept (CHECK-14).
+- **`seek_position` failed 99,103 times.** The reported examples are mixes of an old segment, and announcements after their tick. None is a wrong capture or playout, but only three of each shard were read.
