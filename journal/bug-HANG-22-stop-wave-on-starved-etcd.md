@@ -1,4 +1,4 @@
-# HANG-22: takes finish late when many rooms stop on a starved etcd (open)
+# HANG-22: takes finish late when many rooms stop on a starved etcd (partly fixed)
 
 **Found by.** A run at a tenth of the peak, and an independent tester, overload, who reproduced it on one machine.
 
@@ -69,3 +69,20 @@ failures, and `tests/repro/overload/stop_wave_collapses_on_starved_etcd.py` fail
 
 **A failure on loaded cores.** `etcd_member_cut_after_stalls.py` failed twice on cores that it shared with builds, once with commands of up to 3.7 s and a 503 in the control. On four idle cores, the same build
 passed three of three runs, with at most 0.37 s in their nine cuts. So the load is the likely cause, and the script is unchanged.
+
+## Timeouts that follow etcd's queue
+
+The prototype above was built in another form. If no request is answered quickly for 750 ms, a node adds twice the last latency to its threshold, timeouts and probe interval, and its windows shrink down to one call. The first probe of a search
+waits 5 s, so that a long queue can be measured at all. Any quick answer ends the mode. [Merged commits](etcd-write-cost.md) reduce the puts too, but only in real processes.
+
+| Case | Before | After |
+|---|---|---|
+| Simulated, 4 ms per request: the slowest take | 49 s | 13 s. `WaveOfStopsOnASlowEtcd` is no longer an expected failure |
+| Simulated, 12 ms per request | 49 s | 49 s. `WaveOfStopsOnAStarvedEtcd` still is |
+| Real, one run each: stops that were acknowledged during the fault's 60 s, of 4,000 | About 320 | About 2,200 |
+| Takes that finished during it | 5 | 480 |
+
+The real case is `control_plane_benchmark DIR 4000 --mixers 4 0.1:20 1:10:kill-etcd-follower 1:60:stop=4000 1:20`, with the leader stopped for 300 ms of every 310. Its two changes were not measured apart.
+With a member down and a healthy leader, 10,000 rooms stop in time if the mixers have the CPU time ([the manual](../docs/coordinator.md#control-plane)).
+
+**A mistake.** An election's slow probe started the mode too, which delayed the abort of lost writes: seed 21 had a command p99 of 1.4 s. The probe that follows an election now keeps its usual delay, and ends the mode.

@@ -38,3 +38,7 @@ The seeds, the shared link and the simulated overload of mixers ran on 1791ec25,
 | Alarms on a shared link | Eight singers share 900 to 1,400 kbit/s and stall for 2 s, simulated | Audio was back within 5 s with a queue of 100 kB, and within 9 s with 4 MB. Every frame was saved, the last after 77 s on the slowest link. Tunnels were not tried |
 | Control plane | `2000 1:20 1:20 60:60`, then speedup 1 | 41,195 commands failed in the overload, and takes took up to 47 s. No command failed from 40 s after it |
 | The same | `2000 2:10 2:10 60:60`, then speedup 2, on four contended cores | Calls were shed before the overload too. 100 s after it, 71% of commands still failed, so a machine that short of CPU still collapses |
+
+## Later
+
+[control-plane-overload.md](control-plane-overload.md) has the overloads that no longer collapse, and the one that does: mixers that are short of CPU time.

@@ -62,3 +62,8 @@ Real overload runs of both versions got under one core for the whole cluster, an
 
 - That records dominated. In the benchmark, rounds that decided nothing did; in singing rooms, the review of standbys was two thirds of a round.
 - The first comparisons showed no gain, because the benchmark started the build directory's `cuckoo` whichever copy of it ran. It now starts the one beside it.
+
+## The split of RoomController
+
+`RoomController` had about 50 data members. Each group of them is now a class in `src/mixer/room` or `src/mixer/failover`, which reads the common `HostedRoom`, and the controller only wires them and runs the rounds.
+`RoomLog` gave its queue, its positions, its etcd key and its consents to four classes. All 131 regression workloads gave the same simulated histories before and after, byte for byte.

@@ -1,0 +1,62 @@
+# Bursts and overloads of the control plane
+
+All figures are measured with `control_plane_benchmark`. Unless stated, the cluster ran on ten cores of a machine with a load average of 50 to 75, and each figure is from one run.
+Goodput is successful commands, joins and creations a second.
+
+## The mixers: consent timeouts
+
+A standby must consent to a position within 60 ms. In a burst, its control thread has hundreds of commands of its own to start, so consents time out. Each timeout costs probes and
+another commit, which lengthens the queue. A counter in one mixer showed 1,386 rewrites for 3,165 writes in 5 s, 1,365 of them for a missing consent.
+
+`WritePacer` starts four writes per event-loop iteration, so replies and consents overtake the burst. A write gets its position only after that wait. With `6000 --mixers 4 --mixer-cores 3 0.1:20 5:5 30:25`:
+
+| | Rewrites per write in the overload | Commands a second in its last 5 s |
+|---|---|---|
+| Unpaced | 0.17 | 2,316 |
+| Paced | 0.10 | 3,062 |
+
+That is a small gain for one run, because the mix threads took half of those three cores: after each settlement, they mix 10 s for a member who has gone. A fixed limit on writes in flight was rejected on paper: with slow commits it would cap
+the rate of a mixer that has CPU time to spare.
+
+## The coordinators
+
+The load is `3000 --mixers 5 --mixer-cores 4 0.1:10 3:15:visit=220 3:25:visit=1200 3:20`: singing rooms, and 5.5 times as many new rooms as the cluster can serve, each of which tries three times.
+The generator shares the coordinators' cores. Each row adds to the previous one.
+
+| Change | Goodput in the overload, of the best before it | Failed commands of singing rooms |
+|---|---|---|
+| New rooms are refused after 200 ms of queueing, not 2.5 s; 100 key reads a second for them (with `visit=170` and `1000`, and 5 mixer cores) | 58% | 428; no recovery in 20 s |
+| 6 requests per iteration, not 32; a client moves to the next coordinator after 429 (with `visit=200`) | 77% | 358 |
+| Shedding is judged by class | 72% | 0 |
+| A limit on the rate of new rooms after a backlog (ae49f21e, removed in 82e6f255) | 71% | 0 |
+| Without that limit; creations are [not merged](etcd-write-cost.md); refusal after 350 ms; more generator threads. Three runs | 102, 97 and 84%; 79, 80 and 70% in the worst 5 s | 0 |
+
+The commit relay is a coordinator too. While it served 32 requests per iteration, every commit of the cluster waited for about six such iterations, and clients stayed with the coordinator that refused them.
+
+**Wrong guess:** that too many admitted rooms wasted the capacity, hence the rate limit. The waste was unmerged commits.
+
+**Open.** In the last three runs, no call failed from 10 s after the overload in two, and 4 creations did in one. Latency was normal from 10 s in one run and from 15 s in two, because the admitted rooms' joins are a backlog.
+When the singing rooms themselves send several times the capacity (speedups of 30 to 60), goodput fell by half or more. That was measured only before the coordinators' changes.
+
+## Full size
+
+On 32 idle vCPUs, with 40,000 rooms and 17 mixers.
+
+| Build and cluster | Result |
+|---|---|
+| Before these changes; 3 coordinators, 3 stores, on disk | Opening 670 rooms a second saturated the coordinators, and most creations were refused |
+| Merged commits; 6 coordinators, 3 stores, on disk | 400 rooms a second opened with a p99 of about 60 ms. Twice the peak collapsed within 20 s: the stores used over a core each and finished under 200 takes a second, of 380 |
+| All changes, with refusal after 200 ms; 6 coordinators, 6 stores, on tmpfs | Twice the peak held for 10 minutes: see [the manual](../docs/coordinator.md#control-plane) |
+
+In the last run the p99 of commands between songs rose from 190 to 300 ms, and was 423 ms in the last 30 s. etcd's file grew meanwhile from 1.3 to 4.0 GB, and each member collected garbage every 4 to 6 s at its limit of 4 GiB.
+Which of them causes the rise was not established. 109 creations were refused by the new rule in short stalls, so its delay became 350 ms.
+
+A take without audio costs each replica about 4.6 ms of CPU, a fifth of it in the seek of `vacate_key`.
+
+A first run of the faults at this size was invalid: the generator had one thread, which was saturated, so its settlements failed.
+
+A second one ended at its start, because `visit=2000` raised the benchmark's `thread_seat_limit` above 20,000. So the faults were measured only with 10,000 rooms.
+
+**A collapse that remains.** On ten cores, `40000 --mixers 17 --mixer-cores 5 --coordinators 5 --stores 4 0.1:150 1:20` filled the mixers' cores, and goodput fell to under 200 a second for as long as it ran, although the
+coordinators shed the rest. It was not profiled. From the code, the likely cause is that a control thread that is 100 ms late wakes every quiet room for a second of rounds, and so stays late. In a smaller overload, rounds were a fifth of that thread's time.
+The next step is to keep a stall's effect on health per mixer, and not per room.
