@@ -1092,7 +1092,7 @@ components:
       properties:
         id: {$ref: "#/components/schemas/Id", description: Random. A retry carries the same id.}
         kind: {$ref: "#/components/schemas/CommandKind"}
-        frame_index: {type: integer, minimum: 0, maximum: 719999}
+        frame_index: {type: integer, minimum: 0, maximum: 720000, description: "For seek, below 720000. In a room's own stop, the song's end."}
         user_id: {type: string, description: The member concerned. Defaults to the sender.}
         song: {$ref: "#/components/schemas/Song"}
         flag: {type: boolean, description: "For set_ready, set_muted and leave."}

@@ -52,3 +52,14 @@ A mixer is now silent only if the relay that fails to reach it answers a ping it
 **Rejected.** A lease's remaining time would prove a loss of etcd without a write, but etcd reports whole seconds, and a large cluster's mixers notice the loss only after 2 s.
 
 **Tests.** `SlowLostMixersTest`, `RoomRouterTest.RejoinDoesNotWaitForTheLeaseOfASilentPrimary`, `Admission.PrimaryWithEtcdGivesUpARoomThatWasPlacedAgainForItsSilence`, and that seed.
+
+## Two defects of placing a room for its mixers' silence
+
+A review found both by cutting a room's three mixers off from the other mixers, but not from etcd (`tests/mixer/silent_primary_test.cpp`, simulated).
+
+| Defect | Cause | Rule |
+|---|---|---|
+| A former standby took the room back after 0.9 s, with the former clock and no wait for the members | The new primary's claim kept every standby that was still registered. Before, a lost room's mixers had been unregistered | The claim names no silent mixer |
+| The former primary kept the room and its members, at 2 of 5 timings | It saw the new record between a commit and its announcement. The log dropped the request to reload, because a write in progress was taken to find any conflict, but that one had already committed | A request to reload outlasts a write |
+
+The first test of the second defect passed: the mixer's new registration caused a second check 250 ms later. It fails only if one check sees both the deletion and that registration.

@@ -48,6 +48,9 @@ The allocator does not affect etcd, so the second row shows a noise of 15%. The 
 **A feedback.** While etcd is slow, a new room is offered to a second mixer, and one offer conflicts. Each conflict stopped the merging for 500 ms, so an overload had a third more
 puts with fewer commands. Transactions with a leased key are now never merged.
 
+**A rolling upgrade.** Found by reading: an earlier indexer gives every batch of a new key the same id, keeps the first, and writes that back when it merges segments. Upgraded coordinators become the relays while
+the earlier ones are still the indexers. A relay now merges only if every registered coordinator reports protocol revision 1. The batches also have their own field, so an earlier indexer that registers later answers `conflict` and keeps the key.
+
 ## Open
 
 - **Bytes decide the memory.** At twice the peak etcd takes 18.5 MB/s, and its file grew to 4.0 GB in ten minutes. Writing less would help there, and not with the CPU.

@@ -79,7 +79,7 @@ TEST(DISABLED_ClusterGrowthTest, NoNodeHasMoreTrafficWith1000MixersThanWith300) 
     fmt::print("{} a second: {:.0f}, then {:.0f}\n", name, small_rate, large_rate);
     if (name == "store bytes") {
       // They grow by 9%, because one store reads every store's report.
-      EXPECT_KNOWN_ISSUE("MISS-92", EXPECT_LE(large_rate, small_rate * kTolerance));
+      EXPECT_KNOWN_ISSUE("MISS-95", EXPECT_LE(large_rate, small_rate * kTolerance));
       EXPECT_LE(large_rate, small_rate * 1.09 * kTolerance) << name;
     } else {
       EXPECT_LE(large_rate, small_rate * kTolerance) << name;
