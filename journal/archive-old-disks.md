@@ -40,6 +40,7 @@ These were rejected on paper.
 - "No replica has restarted" did not show that the disks are current: after a rollback of a group's three, moves copied their states to stores that had never restarted, and those served an erased user. Joining a group now counts as a restart.
 - The queue of removals was added without a new version of the index's derived keys, so an erasure did not wait for the removals of an earlier version.
 - A marker has no users, so an erasure missed a late chunk of a member whom the archive lacks, and called itself complete. Dropping such chunks could lose saved frames of a disk that returns, so erasures are incomplete while a store reports one.
+- A check whose failure is ignored still waited for a silent bucket's timeout, so after one store's restart a take seemed to finish 30 s late (seed 710048). It now waits 1 s.
 - The model's `is_kept` came to count any chunk on a store, readable or not, and no longer noticed a missing freeze. It does so now only after a rollback or a missed chunk.
 
 ## Evidence

@@ -260,6 +260,15 @@ class LayeredClient final : public ArchivingClient {
     const BucketCheck check =
         co_await checker_.get_room_check(request.room_id(), stored_ids->take_ids);
     if (check == BucketCheck::kNone) co_return stored_ids;
+    auto read = limit_optional_read(catalog_.get_environment().scheduler, check,
+                                    list_archived_room_takes(request));
+    Result<std::set<std::string>> sort_keys = co_await read;
+    if (!sort_keys) co_return check == BucketCheck::kOptional ? stored_ids : sort_keys.error();
+    co_return unite_pages(*stored_ids, std::move(*sort_keys), request.limit());
+  }
+
+  /// Returns their sort keys, which exceed the request's limit if there are more.
+  Future<Result<std::set<std::string>>> list_archived_room_takes(pb::ListTakesRequest request) {
     std::set<std::string> sort_keys;
     const ArchiveReader::TakeVisitor add_takes =
         [&](std::vector<TakeListing> takes) -> Future<Result<bool>> {
@@ -278,8 +287,8 @@ class LayeredClient final : public ArchivingClient {
     if (status)
       status =
           co_await reader_.visit_takes(make_room_prefix(request.room_id()), after_key, add_takes);
-    if (!status) co_return check == BucketCheck::kOptional ? stored_ids : status.error();
-    co_return unite_pages(*stored_ids, std::move(sort_keys), request.limit());
+    if (!status) co_return status.error();
+    co_return sort_keys;
   }
 
   Future<Result<TakePage>> list_indexed_takes(std::string user_hash, std::string page_token,

@@ -3,7 +3,6 @@
 #include <fmt/core.h>
 
 #include "cluster/keys.h"
-#include "coordinator/timeout.h"
 #include "protocol/room_time.h"
 #include "store/client/take_annotations.h"
 
@@ -167,14 +166,22 @@ Future<Result<QuorumState>> StateChecker::read_checked_state(TakeId take_id) {
   if (store::is_open(current->state) && current->has_open_replica)
     check = co_await get_open_take_check(take_id);
   if (check == BucketCheck::kNone) co_return current;
+  auto read = limit_optional_read(catalog_.get_environment().scheduler, check,
+                                  read_archived_state(take_id));
+  const Result<ArchivedState> archived = co_await read;
+  if (!archived) co_return check == BucketCheck::kOptional ? current : archived.error();
+  co_return co_await correct_state(std::move(*current), archived->listing, archived->annotations);
+}
+
+Future<Result<StateChecker::ArchivedState>> StateChecker::read_archived_state(TakeId take_id) {
   const Status status = co_await guard_.confirm_identity();
-  Result<TakeListing> listing = status ? Error() : status.error();
-  if (status) listing = co_await reader_.list_take(take_id);
+  if (!status) co_return status.error();
+  const Result<TakeListing> listing = co_await reader_.list_take(take_id);
+  if (!listing) co_return listing.error();
   Result<pb::TakeAnnotations> annotations = pb::TakeAnnotations();
-  if (!listing) annotations = listing.error();
-  if (listing && !listing->is_deleted) annotations = co_await takes_.get_annotations(*listing);
-  if (!annotations) co_return check == BucketCheck::kOptional ? current : annotations.error();
-  co_return co_await correct_state(std::move(*current), *listing, *annotations);
+  if (!listing->is_deleted) annotations = co_await takes_.get_annotations(*listing);
+  if (!annotations) co_return annotations.error();
+  co_return ArchivedState{*listing, *annotations};
 }
 
 Future<int64_t> StateChecker::find_clock_origin_unix_ms(RoomId room_id, QuorumState take) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "archive/archived_takes.h"
+#include "coordinator/timeout.h"
 #include "store/client/blob_format.h"
 
 // The bucket outranks the stores, whose disks can be older ones: its removals apply to them, and a
@@ -23,6 +24,14 @@ enum class BucketCheck {
   kRequired
 };
 
+/// Makes the `read` of an optional check fail long before a silent bucket's timeout.
+template <typename T>
+Future<Result<T>> limit_optional_read(Scheduler& scheduler, BucketCheck check,
+                                      Future<Result<T>> read) {
+  if (check != BucketCheck::kOptional) return read;
+  return coordinator::limit_duration(scheduler, std::move(read), 1s, Error());
+}
+
 class StateChecker {
  public:
   StateChecker(store::TakeCatalog& catalog, objects::ObjectStore& bucket, ArchiveGuard& guard,
@@ -36,6 +45,12 @@ class StateChecker {
   Future<BucketCheck> get_room_check(RoomId room_id, std::vector<TakeId> take_ids);
 
  private:
+  struct ArchivedState {
+    TakeListing listing;
+    pb::TakeAnnotations annotations;
+  };
+
+  Future<Result<ArchivedState>> read_archived_state(TakeId take_id);
   /// For what the replicas of `current` have stored from `start_unix_ms` on.
   [[nodiscard]] BucketCheck get_check(const store::QuorumState& current,
                                       int64_t start_unix_ms) const;

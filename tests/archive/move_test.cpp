@@ -367,6 +367,20 @@ TEST(ArchiveOutage, DoesNotAffectTakesOnTheStoresAfterOneStoreRestarts) {
   EXPECT_TRUE(cluster.verify_take(take_id));
 }
 
+TEST(ArchiveOutage, OfASilentBucketBrieflyDelaysTakesOnTheStoresAfterOneStoreRestarts) {
+  ArchiveCluster cluster;
+  store::StoreClient& client = cluster.get_client();
+  const TakeId take_id = cluster.record_take();
+  cluster.run_for(2s);
+  cluster.start_store(0);
+  ASSERT_TRUE(cluster.wait_until_settled());
+  cluster.kill_store(1);
+  cluster.bucket.faults = {.delay_probability = 1};
+  const Time start_time = cluster.simulation.world.get_true_time();
+  EXPECT_EQ(cluster.wait_for(client.list_room_takes(take_id.room_id, "", 9))->manifests.size(), 1);
+  EXPECT_LT(cluster.simulation.world.get_true_time() - start_time, 3s);
+}
+
 TEST(ArchiveSettings, NewCoordinatorDoesNotListFromAnotherBucketBeforeItsFirstCheck) {
   ArchiveCluster cluster;
   cluster.start_coordinators();
