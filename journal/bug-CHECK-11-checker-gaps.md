@@ -27,3 +27,23 @@ No frame was lost in these seeds. Each correction has a test of its boundary, on
 | 71001981, 71002107, 71008319 | All stores restarted, and one then fell silent for 40 s. That outlasted the sealing period, so the fault was never undone and the group waited for ever | The generator lengthens the sealing period. The takes must finish within 30 s of the store's return, and are read |
 
 **Wrong guess.** That the last three read the takes too early. They never read them.
+
+## A false match above the confidence of 9
+
+The trio with uplinks of 50 kbit/s later failed `alignment` in one frame, at 155 s: a match at 29.12 ms with a confidence of 9.07.
+
+**The mix was right.** The frame's sung harmonics had a gain of 0.78 at the stamp and -0.60 at the matched offset. At the stamp, both voices
+had 0.77 to 1.00 in the five ticks around it. The run searches the mixes for 39,680 markers, none of which survives that bitrate. Noise gave 19 distant matches
+of 6 or more, so about 2% of such runs reach 9 (extrapolated). Any change of the client's timing draws again.
+
+| Option | Outcome |
+|---|---|
+| Raise the limit to 12 | Rejected. It no longer judges 132 of the 337 matches that fail when mixes are shifted by 12.5 ms behind a slow downlink |
+| Require a second match at the same offset | Not built. A single misplaced frame would pass |
+| Below 12, discard a match only if the harmonics correlate over twice as well at the stamp as at its offset | Kept. It refutes 18 of the 19 false matches, and none of the 337 true ones. About 0.1% of such runs still fail falsely (extrapolated) |
+
+The harmonics are periodic, so they can refute an offset but cannot measure one. Audio at the full bitrate is judged as before.
+
+**Wrong guess.** That the changes to the client's alarms made a workload of 5 s last 158 s. It did so before them too. The room closes at 8 s, but its
+members stay, and send live audio, while the take is writable. The take waits for singers whose links are congested, and this link, which is below the
+supported 60 kbit/s, leaves almost nothing for the original frames. By the run's end, 462 of 510 frames were saved before those changes, and 430 after them, in one seed.

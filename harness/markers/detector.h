@@ -16,7 +16,7 @@ std::optional<MarkerMatch> locate_marker(std::span<const float> audio, int64_t e
                                          size_t seat_index, MarkerId id, double rate = 1);
 
 /// Whether audio without the marker gives such a `match`, away from the expected position, more
-/// often than once in a million searches.
+/// often than once in a million searches, or in a billion if the sung harmonics refute `match`.
 bool may_be_noise(const MarkerMatch& match);
 
 }  // namespace cuckoo::markers

@@ -126,6 +126,40 @@ TEST(Markers, RarelyMatchAnotherVoiceOrPosition) {
   EXPECT_LE(match_count, 20);
 }
 
+TEST(Markers, HarmonicsNeverRefuteAMatchInAShiftedVoice) {
+  for (size_t seat = 0; seat < kMaxSeats; ++seat) {
+    for (int offset = -1400; offset <= 1400; offset += 37) {
+      const std::vector<float> audio = render_voice(kSeed + seat, seat, 1, -offset, 7);
+      const auto match = locate_marker(audio, 3 * kFrameSamples, seat, {kSeed + seat, 3});
+      ASSERT_TRUE(match);
+      EXPECT_FALSE(match->is_refuted_by_harmonics) << "seat " << seat << ", offset " << offset;
+    }
+  }
+}
+
+TEST(Markers, HarmonicsRefuteMostDistantMatchesInAnAlignedVoice) {
+  int offset_count = 0;
+  int refuted_count = 0;
+  for (int offset = 480; offset <= 1400; offset += 37, ++offset_count) {
+    // The voice's own marker is in the band of seat 1, so the band of seat 0 has only this one.
+    std::vector<float> audio = render_voice(kSeed, 1, 1, 0, 7);
+    add_marker({kSeed, 3}, 0,
+               std::span(audio).subspan(3 * kFrameSamples + offset).first<kFrameSamples>());
+    const auto match = locate_marker(audio, 3 * kFrameSamples, 0, {kSeed, 3});
+    ASSERT_TRUE(match);
+    EXPECT_FALSE(may_be_noise(*match));
+    refuted_count += match->is_refuted_by_harmonics ? 1 : 0;
+  }
+  EXPECT_GT(refuted_count, offset_count / 2);
+}
+
+TEST(Markers, MayBeNoiseUpToAHigherConfidenceOnlyIfRefutedByHarmonics) {
+  EXPECT_TRUE(may_be_noise({1398, 8.9, false}));
+  EXPECT_FALSE(may_be_noise({1398, 9, false}));
+  EXPECT_TRUE(may_be_noise({1398, 11.9, true}));
+  EXPECT_FALSE(may_be_noise({1398, 12, true}));
+}
+
 TEST(Markers, AreAbsentFromSilence) {
   EXPECT_FALSE(locate_marker(std::vector<float>(kSampleRate), kFrameSamples, 0, {kSeed, 1}));
 }
