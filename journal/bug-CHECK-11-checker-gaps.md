@@ -46,4 +46,5 @@ The harmonics are periodic, so they can refute an offset but cannot measure one.
 
 **Wrong guess.** That the changes to the client's alarms made a workload of 5 s last 158 s. It did so before them too. The room closes at 8 s, but its
 members stay, and send live audio, while the take is writable. The take waits for singers whose links are congested, and this link, which is below the
-supported 60 kbit/s, leaves almost nothing for the original frames. By the run's end, 462 of 510 frames were saved before those changes, and 430 after them, in one seed.
+supported 60 kbit/s, leaves almost nothing for the original frames. Over seven seeds, 3,251 of 3,837 frames were saved by the end of the run before those changes, and 3,192 after them,
+with more in three seeds and fewer in four. At 60 kbit/s, three seeds saved every frame on both sides.
