@@ -4,8 +4,10 @@
 
 **Symptom.** In the 10 s after all links start to lose 10%, one mixer sends 3.4 to 4.8% of its mixes late, the longest gap is 250 ms, and the host reports no steal time. The mixer then recovers.
 
-**Guess, not tested.** Loss raises the cost of a seat at once: concealment, repeats and alarms. A thread that falls behind alarms more clients, which then stream to the standbys too.
+**Cause.** Loss makes every client raise false alarms, and standbys answered and relayed each of their packets. That added a quarter to a full thread's work ([trace](worst-case-overload.md)).
 
-**Also untraced.** One run of `reference.toml` with AF_XDP at its default limit had a command p99 of 5.5 s and a save p99 of 2.4 s.
+**Fix.** Clients raise fewer alarms for uplink loss, and a standby has a budget for new ones. The mixes were then in time in three runs, at 740 to 830 seats, and late in one at 17% steal time.
 
-No test in CI shows either.
+**Tests.** `AlarmBudgetTest`, `RelayTest.AShortBurstOfUplinkLossRaisesNoAlarm`. No test in CI shows the overload itself.
+
+**Still open.** With AF_XDP, every recent run of `reference.toml` has a command p99 of 4 to 9 s. With sockets that happens from about 830 seats, or at 2% steal time. It is not traced.

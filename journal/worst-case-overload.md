@@ -50,3 +50,39 @@ the three links of `ClientLinkTest.JitterKeepsTheUplinkWithinItsRates`, whose li
 | Instead, early duplication learns its own margin: 2 ms for each false start, less 2 ms a second (kept) | 100 to 105 | 120, 125, 120 | 171 |
 
 Early duplication had borrowed the alarms' margin. That was too long on a mobile link, and too short on a lossy one once alarms became rare.
+
+## The price
+
+Measured on Zen 3, one run per row. dea5c342 has none of the changes above. Singers are per mixer core and per server core. The worst case has the standard profile.
+
+| Commit | Workload | Seats | Singers | Steal, % | Command p99, ms | Result |
+|---|---|---|---|---|---|---|
+| dea5c342 | Worst case | 850 | 545, 461 | 0.1 | 190 | Late mixes at the onset |
+| | | 850 | 544, 458 | 0.1 | 817 | Overload, from 91% busy; gap of 340 ms |
+| | | 950 | 613, 500 | 0.1 | 2,755 | Overload |
+| | Reference | 900 | 737, 522 | 0.1 | 3,441 | Mixes in time, at up to 74% busy; 478 violations of `command_order` |
+| | Reference, AF_XDP | 960 | 624, 453 | 0.5 | 4,347 | 539 violations of `admission`, 114 of `command_order` |
+| | Reference, 3 x 4 cores | 850 | 559, 445 | 0.1 | 3,384 | 508 violations of `command_order`; gap of 160 ms |
+| 68c175ea | Worst case | 830 | 533, 460 | 0.1 | 3,400 | Mixes in time; failed by that latency |
+| | | 820 | 424, 370 | 17 | 176 | Late mixes |
+| | | 760 | 487, 419 | 9 | 655 | Passed |
+| | Reference | 830 | 680, 534 | 1.0 | 1,408 | Failed by that latency, and one window 0.14% late |
+| | Reference, AF_XDP | 950 | 602, 546 | 39 | 4,710 | Collapsed; see below |
+| | Reference, 3 x 4 cores | 620 | 394, 341 | 22 | 1,231 | Invalid |
+| 63378691 | Worst case | 740 | 473, 417 | 0.1 | 459 | Passed |
+| | Reference | 740 | 603, 494 | 0.1 | 175 | Passed |
+| | | 740 | 603, 481 | 2.2 | 2,652 | Failed by that latency, and eight late windows |
+| | | 740 | 607, 497 | 0.1 | 251 | Passed |
+| | Reference, AF_XDP | 795 | 593, 456 | 0.4 | 8,612 | 300 violations of `command_order`, one of them 9 s into the run; three late windows |
+
+The collapsed run ended after 80 s, with 6.2 million violations each of `saved_durable` and `exactly_once`. Its load generator was 10 million frames late, so the takes were probably never read back.
+Its history was not kept, so that is not shown. Six more runs printed nothing, because the script that ran them ended its own shell. The baseline 70bce18 did not finish one run on a busy Intel Xeon within 110 s.
+
+**The overhead is 13 us,** after 10.8 (830 seats) had been the default for 24 minutes. The guess was that the onset of loss alone set the limit. With that fixed, **commands set it, and not mixes.**
+
+**What is left.** The slow commands are not traced. The likely cause is the end of the run, at which 2,000 rooms stop each second. On an Intel Xeon, a stop with its seal and close took about 1.5 ms of the control threads, 3 of the stores,
+and 2 each of the coordinators and etcd (one run of 650 rooms). A full mixer leaves its control thread 10 to 25% of a core, and the real-time clients leave the other servers about 7 of 20 vCPUs. With AF_XDP, commands are slow while rooms open too.
+The next measurement needs latencies by time, and the clients on another machine.
+
+The mix thread's cost per frame is unchanged, at about 17 us on Zen 3 and 10 on the Xeon. Segmentation offload needs many datagrams for one address, and a full thread's batches are already full. A price by codec profile exists, and the standard profile is the one that failed.
+Calibration now fills all 32 lanes, which took the engine's figure from 5.8 to 5.6 us.
