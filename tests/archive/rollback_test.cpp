@@ -210,9 +210,13 @@ TEST(ArchiveErasure, CoversATakeOnADiskThatWasGivenUpAndReturns) {
   cluster.kill_store(0);
   cluster.stores[0].disk.restore_image(new_images[0]);
   cluster.start_store(0);
+  cluster.run_for(30s);
+  EXPECT_TRUE(cluster.wait_for(client.read_stem(take_id, 2, {})).has_error(ErrorCode::kNotFound));
+  cluster.kill_store(0);
+  cluster.options.readmits_disk = true;
+  cluster.start_store(0);
   ASSERT_TRUE(cluster.wait_until_settled());
   ASSERT_TRUE(cluster.wait_for(client.read_stem(take_id, 1, {})));
-  EXPECT_KNOWN_ISSUE("WRONG-111", EXPECT_FALSE(cluster.wait_for(client.read_stem(take_id, 2, {}))));
   ASSERT_TRUE(cluster.wait_for(client.erase_user("user-2")));
   EXPECT_FALSE(cluster.wait_for(client.read_stem(take_id, 2, {})));
 }

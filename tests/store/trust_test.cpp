@@ -187,6 +187,100 @@ TEST(Trust, OperatorCanRebuildFromTheLastReplica) {
   EXPECT_TRUE(cluster.has_three_copies());
 }
 
+/// Records a take, accepts the loss of all disks, erases user-2, and returns store 0's former disk.
+auto abandon_disks(StoreCluster& cluster, TakeId& take_id) {
+  take_id = cluster.record_takes(1)[0];
+  cluster.run_for(1s);
+  auto image = cluster.stores[0].disk.copy_image();
+  miss_all_mounts(cluster);
+  for (size_t index = 0; index < 3; ++index) start_accepting_data_loss(cluster, index);
+  EXPECT_TRUE(cluster.wait_until_settled());
+  EXPECT_TRUE(cluster.wait_for(cluster.get_client().erase_user("user-2")));
+  return image;
+}
+
+TEST(Trust, AbandonedDiskJoinsOnlyAfterItsReadmission) {
+  for (const size_t index : {0, 3}) {
+    StoreCluster cluster;
+    TakeId take_id;
+    const auto image = abandon_disks(cluster, take_id);
+    if (index == 3) cluster.add_store("rack-3");
+    for (int start_count = 0; start_count < 2; ++start_count) {
+      cluster.kill_store(index);
+      if (start_count == 0) cluster.stores[index].disk.restore_image(image);
+      cluster.start_store(index);
+      cluster.run_for(40s);
+      EXPECT_FALSE(cluster.stores[index].service->is_ready());
+      EXPECT_TRUE(cluster.read_take(take_id).has_error(ErrorCode::kNotFound));
+    }
+    for (const bool readmits_disk : {true, false}) {
+      cluster.options.readmits_disk = readmits_disk;
+      cluster.start_store(index);
+      cluster.run_for(20s);
+      ASSERT_TRUE(cluster.wait_until_settled());
+      EXPECT_TRUE(cluster.stores[index].service->is_ready());
+      EXPECT_TRUE(cluster.verify_take(take_id));
+    }
+  }
+}
+
+TEST(Trust, AbandonedDiskAnswersNoReadWhileItReachesNeitherPeersNorEtcd) {
+  StoreCluster cluster;
+  TakeId take_id;
+  const auto image = abandon_disks(cluster, take_id);
+  cluster.simulation.etcd.kill_all_members();
+  cluster.kill_store(0);
+  cluster.stores[0].disk.restore_image(image);
+  cluster.simulation.network.add_partition({"store-0"}, {"store-1", "store-2"});
+  cluster.start_store(0);
+  for (int read_count = 0; read_count < 20; ++read_count) {
+    cluster.run_for(500ms);
+    EXPECT_TRUE(cluster.read_take(take_id).has_error(ErrorCode::kNotFound));
+  }
+}
+
+TEST(Trust, NewerDiskIsAbandonedIfItsBackupRestartedBeforeAcceptingTheLoss) {
+  StoreCluster cluster;
+  cluster.run_for(2s);
+  std::vector<harness::SimulatedDisk::Image> backups;
+  backups.reserve(cluster.stores.size());
+  for (StoreCluster::Store& store : cluster.stores) backups.push_back(store.disk.copy_image());
+  const TakeId take_id = cluster.record_takes(1)[0];
+  cluster.run_for(2s);
+  const auto newer_image = cluster.stores[0].disk.copy_image();
+  for (size_t index = 0; index < 3; ++index) cluster.kill_store(index);
+  for (size_t index = 0; index < 3; ++index) {
+    cluster.stores[index].disk.restore_image(backups[index]);
+    cluster.start_store(index);
+  }
+  cluster.run_for(30s);
+  for (size_t index = 0; index < 3; ++index) start_accepting_data_loss(cluster, index);
+  cluster.run_for(10s);
+  for (const bool is_backup : {true, false}) {
+    cluster.kill_store(0);
+    cluster.stores[0].disk.restore_image(is_backup ? backups[0] : newer_image);
+    cluster.start_store(0);
+    cluster.run_for(20s);
+    EXPECT_EQ(cluster.stores[0].service->is_ready(), is_backup);
+    EXPECT_TRUE(cluster.read_take(take_id).has_error(ErrorCode::kNotFound));
+  }
+}
+
+TEST(Trust, ReplacementAfterAnAcceptedLossNeedsNoReadmission) {
+  StoreCluster cluster;
+  TakeId take_id;
+  abandon_disks(cluster, take_id);
+  const std::vector<TakeId> take_ids = cluster.record_takes(3);
+  for (const bool is_wiped : {true, false}) {
+    cluster.kill_store(0);
+    if (is_wiped) cluster.stores[0].disk.wipe_contents();
+    cluster.start_store(0);
+    cluster.run_for(10s);
+    EXPECT_TRUE(cluster.stores[0].service->is_ready());
+    EXPECT_TRUE(cluster.verify_takes(take_ids));
+  }
+}
+
 TEST(Trust, StoresThatAcceptALossWaitForTheLastReplica) {
   StoreCluster cluster(3, 1, {.lost_timeout = 1min});
   const TakeId take_id = cluster.record_takes(1)[0];

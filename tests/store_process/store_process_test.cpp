@@ -39,6 +39,25 @@ TEST_F(RealProcessStores, PowerLossLosesFramesOnlyIfTheyAreAcknowledgedBeforeThe
   EXPECT_EQ(read_after_power_loss(true), 0.5);
 }
 
+TEST_F(RealProcessStores, ReadmitFileLetsAnAbandonedDiskJoinAndIsDeleted) {
+  ProcessStores::Node& store = stores.get_stores()[0];
+  const std::filesystem::path data_directory = store.process.get_data_directory();
+  ProcessStores::cut_power(store);
+  std::filesystem::rename(data_directory, *directory / "abandoned");
+  std::filesystem::create_directory(data_directory);
+  std::ofstream(data_directory / "accept-data-loss").close();
+  stores.start_processes();
+  ProcessStores::cut_power(store);
+  std::filesystem::remove_all(data_directory);
+  std::filesystem::rename(*directory / "abandoned", data_directory);
+  std::ofstream(data_directory / "readmit-disk").close();
+  stores.start_processes();
+  stores.wait_until([&] { return !std::filesystem::exists(data_directory / "readmit-disk"); });
+  stores.record_takes(2, 5);
+  stores.seal_takes();
+  EXPECT_EQ(stores.read_takes(), 1.0);
+}
+
 TEST_F(RealProcessStores, TakesOutliveEtcdAndEveryOriginalDisk) {
   stores.record_takes(10, 25);
   stores.seal_takes();

@@ -64,10 +64,15 @@ class StoreService final : public Service {
     const auto accept_file = std::filesystem::path(config.data_dir) / "accept-data-loss";
     options.accepts_data_loss = std::filesystem::exists(accept_file, error);
     if (error) return config::make_setting_error("data_dir", error.message());
+    const auto readmit_file = std::filesystem::path(config.data_dir) / "readmit-disk";
+    options.readmits_disk = std::filesystem::exists(readmit_file, error);
+    if (error) return config::make_setting_error("data_dir", error.message());
     store_node_ =
         store::create_store_node(context.environment, context.directory, *chunk_store_, options);
     if (options.accepts_data_loss)
       delete_file_when_ready(context.environment.scheduler, *store_node_, accept_file);
+    if (options.readmits_disk)
+      delete_file_when_ready(context.environment.scheduler, *store_node_, readmit_file);
     return {};
   }
 

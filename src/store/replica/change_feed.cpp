@@ -13,7 +13,8 @@ constexpr Duration kConfirmationInterval = 1s;
 ChangeFeed::ChangeFeed(Replica& replica, const cluster::NodeDirectory& directory)
     : replica_(replica), directory_(directory) {
   replica.add_handler(*this, &ChangeFeed::merge_state);
-  replica.add_handler(*this, &ChangeFeed::poll_changes);
+  replica.environment.transport.set_handler<pb::PollChangesRequest>(
+      std::bind_front(&ChangeFeed::poll_changes, this));
   confirm_removals_periodically();
 }
 
@@ -43,6 +44,7 @@ Future<Status> ChangeFeed::confirm_removal(TakeId take_id) {
   pb::TakeState state;
   const auto read_own_state = [&](DiskReader& reader) { state = read_state(reader, take_id); };
   Status status = co_await replica_.run_read(read_own_state);
+  if (status) status = replica_.check_admitted(take_id.room_id);
   const QuorumCaller caller = replica_.make_caller();
   if (status) status = co_await caller.write_state(state);
   if (!status) co_return status;
@@ -79,6 +81,8 @@ Future<Result<pb::WriteResponse>> ChangeFeed::merge_state(pb::MergeStateRequest 
 }
 
 Future<Result<pb::PollChangesResponse>> ChangeFeed::poll_changes(pb::PollChangesRequest request) {
+  if (replica_.can_poll()) replica_.losses.merge_losses(request.accepted_losses());
+  if (!replica_.can_poll()) co_return replica_.make_unloaded_error();
   replica_.trust.observe_disk_version(request.disk_version());
   replica_.trust.merge_process_numbers(request.process_numbers());
   if (!replica_.metadata.is_current())
@@ -94,6 +98,7 @@ Future<Result<pb::PollChangesResponse>> ChangeFeed::poll_changes(pb::PollChanges
     numbers[node_id] = replica_.processes.get_number(node_id);
   if (const auto version = replica_.trust.get_disk_version())
     *response.mutable_disk_version() = *version;
+  *response.mutable_accepted_losses() = replica_.losses.get_losses();
   response.set_trust(replica_.trust.get_trust());
   *response.mutable_verified_groups() =
       to_group_indexes(replica_.trust.get_state().get_verified_groups(Comparison::kBlobs));

@@ -5,6 +5,18 @@
 
 namespace cuckoo::store {
 
+bool is_older(const pb::DiskVersion& left, const pb::DiskVersion& right) {
+  return std::pair(left.process_number(), left.generation()) <
+         std::pair(right.process_number(), right.generation());
+}
+
+pb::DiskVersion make_disk_version(const pb::DiskIdentity& identity, const std::string& node_id) {
+  pb::DiskVersion version;
+  version.set_process_number(get_process_number(identity.process_numbers(), node_id));
+  version.set_generation(identity.generation());
+  return version;
+}
+
 Future<Result<DiskMetadata::Records>> DiskMetadata::read_records() {
   Records records;
   const auto read_metadata = [&](DiskReader& reader) {

@@ -5,6 +5,9 @@
 
 namespace cuckoo::store {
 
+bool is_older(const pb::DiskVersion& left, const pb::DiskVersion& right);
+pb::DiskVersion make_disk_version(const pb::DiskIdentity& identity, const std::string& node_id);
+
 /// The store's pb::DiskIdentity and its copy of the placement map, in memory and on the disk.
 class DiskMetadata {
  public:

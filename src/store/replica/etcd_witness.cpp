@@ -11,7 +11,7 @@ constexpr Duration kWitnessPollInterval = 50ms;
 // The store's next report and the next write of its metadata record the revision, so a request adds
 // no write to etcd or the disk.
 Future<Result<pb::EtcdWitness>> get_witness(Replica& replica, pb::EtcdWitnessRequest request) {
-  if (!replica.is_loaded()) co_return make_no_map_error();
+  if (!replica.can_poll()) co_return make_no_map_error();
   const auto is_recorded = [&] {
     const pb::EtcdWitness& witness = replica.metadata.get_synced_identity().etcd_witness();
     return witness.incarnation_id() == request.incarnation_id() &&

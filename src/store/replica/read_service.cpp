@@ -86,7 +86,8 @@ BlobKeys fill_stem_pages(DiskReader& reader, const pb::ReadStemsRequest& request
 
 ReadService::ReadService(Replica& replica, BlobCopier& copier, ChangeFeed& change_feed)
     : replica_(replica), copier_(copier), change_feed_(change_feed) {
-  replica.add_handler(*this, &ReadService::get_placement_map);
+  replica.environment.transport.set_handler<pb::PlacementMapRequest>(
+      std::bind_front(&ReadService::get_placement_map, this));
   replica.add_handler(*this, &ReadService::get_take_state);
   replica.add_handler(*this, &ReadService::list_finished_takes);
   replica.add_handler(*this, &ReadService::read_manifest);
@@ -96,6 +97,7 @@ ReadService::ReadService(Replica& replica, BlobCopier& copier, ChangeFeed& chang
 }
 
 Future<Result<pb::PlacementMap>> ReadService::get_placement_map(pb::PlacementMapRequest) {
+  if (!replica_.can_poll()) co_return replica_.make_unloaded_error();
   co_return *replica_.placement.get_map();
 }
 
@@ -118,6 +120,7 @@ Future<Result<pb::TakeStateResponse>> ReadService::get_take_state(pb::TakeStateR
   };
   Status status = co_await replica_.run_read(read_record);
   if (status) status = replica_.check_epoch(request.take().room_id(), request.group_epoch());
+  if (status) status = replica_.check_admitted(request.take().room_id());
   *response.mutable_process_numbers() = replica_.list_process_numbers(request.take().room_id());
   co_return make_response(status, std::move(response));
 }

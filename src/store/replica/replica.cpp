@@ -13,14 +13,20 @@ Replica::Replica(Environment environment, std::string node_id, ChunkStore& chunk
       processes(this->node_id, environment.random),
       placement(environment, [this] { trust.apply_map(); }),
       metadata(environment, disk, placement, processes),
-      trust(environment, this->node_id, disk, metadata, placement, processes,
-            options.accepts_data_loss) {}
+      trust(environment, this->node_id, disk, metadata, placement, processes, losses, options) {}
 
 void Replica::add_method_handler(const std::string& method, Transport::Handler handler) {
   environment.transport.set_method_handler(method, [this, handler](std::string request) {
-    if (!is_loaded()) return make_ready_future<Result<std::string>>(make_no_map_error());
+    if (!is_loaded()) return make_ready_future<Result<std::string>>(make_unloaded_error());
     return handler(std::move(request));
   });
+}
+
+Error Replica::make_unloaded_error() const {
+  if (!metadata.is_loaded()) return make_no_map_error();
+  return {ErrorCode::kUnavailable,
+          losses.is_disk_abandoned() ? "the store's disk was given up with accept-data-loss"
+                                     : "the store has restarted and waits for its peers' answers"};
 }
 
 Status Replica::check_epoch(RoomId room_id, uint64_t group_epoch) const {

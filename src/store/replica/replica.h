@@ -23,7 +23,7 @@ class Replica {
   template <typename Service, typename Response, typename Request>
   void add_handler(Service& service, Future<Result<Response>> (Service::*method)(Request)) {
     environment.transport.set_handler<Request>([this, &service, method](Request request) {
-      if (!is_loaded()) return make_ready_future<Result<Response>>(make_no_map_error());
+      if (!is_loaded()) return make_ready_future<Result<Response>>(make_unloaded_error());
       return (service.*method)(std::move(request));
     });
   }
@@ -31,13 +31,24 @@ class Replica {
   /// The same for a handler that parses the request itself.
   void add_method_handler(const std::string& method, Transport::Handler handler);
 
-  [[nodiscard]] bool is_loaded() const { return metadata.is_loaded(); }
+  /// True if the store may serve and send what its disk has.
+  [[nodiscard]] bool is_loaded() const { return losses.is_disk_admitted(); }
+  /// True if it may exchange polls and maps, which it needs before is_loaded().
+  [[nodiscard]] bool can_poll() const {
+    return metadata.is_loaded() && !losses.is_disk_abandoned();
+  }
+  /// Requires a placement map.
+  [[nodiscard]] Status check_admitted(RoomId room_id) const {
+    return losses.check_admitted(*placement.get_map(), room_id);
+  }
   Future<Status> run_write(ChunkStore::WriteJob job) { return disk.run_write(std::move(job)); }
   Future<Status> run_read(ChunkStore::ReadJob job) { return disk.run_read(std::move(job)); }
   [[nodiscard]] const GroupSet& get_current_groups() const { return trust.get_current_groups(); }
   [[nodiscard]] const GroupSet& get_held_groups() const { return trust.get_held_groups(); }
   QuorumCaller make_caller() { return {environment.transport, placement}; }
 
+  /// Says why is_loaded() is false.
+  [[nodiscard]] Error make_unloaded_error() const;
   /// Fails with kConflict unless the room's group has `group_epoch`.
   [[nodiscard]] Status check_epoch(RoomId room_id, uint64_t group_epoch) const;
   /// Ends a request of several disk jobs: fails if the disk was reset or the group moved meanwhile.
@@ -61,6 +72,7 @@ class Replica {
   ProcessRegistry processes;
   PlacementCache placement;
   DiskMetadata metadata;
+  LossRegistry losses{metadata};
   TrustMachine trust;
   PeerHealth peers;
 };

@@ -65,7 +65,9 @@ Detached Reporter::report_periodically() {
     // The metrics and the quarantine need this while etcd is unreachable too.
     const Status status = co_await update_report();
     const PlacementCache& placement = replica_.placement;
-    if (!status || !revision || !placement.has_read_etcd() || placement.is_foreign()) continue;
+    if (!status || !revision || !placement.has_read_etcd() || placement.is_foreign() ||
+        replica_.losses.is_disk_abandoned())
+      continue;
     // The report makes the map point to this process, so it must not replace an unread one.
     const cluster::Transaction update{.conditions = {{key, *revision}},
                                       .puts = {{key, report_.SerializeAsString()}}};
@@ -79,6 +81,7 @@ void Reporter::check_last_report(const cluster::KeyValue& entry) {
   pb::StoreReport report;
   if (entry.revision == 0 || !report.ParseFromString(entry.value)) return;
   const bool is_empty = replica_.trust.get_trust() == pb::TRUST_EMPTY;
+  replica_.losses.merge_reported_losses(report.accepted_losses());
   replica_.trust.observe_disk_version(report.disk_version());
   if (is_empty) {
     log_warning(
@@ -98,6 +101,7 @@ Future<Status> Reporter::update_report() {
   report.set_trust(replica_.trust.get_trust());
   report.set_incarnation(replica_.disk.get_incarnation());
   report.set_process_number(replica_.processes.get_number(replica_.node_id));
+  *report.mutable_accepted_losses() = replica_.losses.get_losses();
   report.clear_disk_version();
   if (const auto version = replica_.trust.get_disk_version())
     *report.mutable_disk_version() = *version;

@@ -26,6 +26,8 @@ struct StoreOptions {
   uint64_t reserved_bytes = uint64_t{256} << 20;
   /// The operator declares that whatever the disk lacks at this start is gone for good.
   bool accepts_data_loss = false;
+  /// The operator wants the takes of a disk that was given up, and will repeat the later erasures.
+  bool readmits_disk = false;
 
   [[nodiscard]] uint64_t get_low_space_bytes() const { return 4 * reserved_bytes; }
 };

@@ -54,7 +54,7 @@ Future<bool> offer_take(Replica& replica, std::string own_address, TakeId take_i
 
 Future<Status> hand_off_take(Replica& replica, std::string own_address, TakeId take_id) {
   const auto is_held = [&] { return replica.get_held_groups()[get_group_index(take_id.room_id)]; };
-  if (is_held()) co_return Status();
+  if (is_held() || !replica.check_admitted(take_id.room_id)) co_return Status();
   const uint64_t epoch = get_group(*replica.placement.get_map(), take_id.room_id).epoch();
   const bool is_confirmed = co_await offer_take(replica, own_address, take_id);
   // A refused offer is repeated in the next pass, and does not hold up the other takes.
@@ -67,6 +67,7 @@ Future<Status> hand_off_take(Replica& replica, std::string own_address, TakeId t
 }
 
 Future<Status> seal_if_orphaned(Replica& replica, Sealer& sealer, TakeId take_id) {
+  if (!replica.check_admitted(take_id.room_id)) co_return Status();
   const std::string room_key = cluster::get_room_key(take_id.room_id);
   const auto entry = co_await replica.environment.key_value_store.get(room_key);
   if (!entry) co_return entry.error();
@@ -103,6 +104,7 @@ Future<std::set<TakeId>> finish_stale_seals(Replica& replica, Sealer& sealer,
 }
 
 Future<Status> revise_take(Replica& replica, Sealer& sealer, TakeId take_id) {
+  if (!replica.check_admitted(take_id.room_id)) co_return Status();
   bool has_late_chunk = false;
   // Copying a chunk that the manifest lists also sets the mark.
   const auto update_mark = [&](DiskTransaction& transaction) {

@@ -80,7 +80,7 @@ Detached Synchronizer::follow_peers() {
                              settle_delay > 0s && settle_delay < 2 * kRoundInterval;
     const Duration delay = round == 1 ? kFirstRoundDelay : kRoundInterval;
     co_await replica_.environment.scheduler.sleep_for(is_settling ? settle_delay : delay);
-    if (!replica_.is_loaded()) continue;
+    if (!replica_.can_poll()) continue;
     const MapPointer map = replica_.placement.get_map();
     const std::set<StoreIndex> group_peers = find_holders(*map, replica_.get_held_groups());
     const uint64_t unrelated_round_count =
@@ -132,6 +132,7 @@ Future<Status> Synchronizer::poll_peer(Peer& peer, std::string node_id) {
   *request.mutable_disk_version() = peer.disk_version;
   for (const std::string& id : {replica_.node_id, node_id})
     (*request.mutable_process_numbers())[id] = replica_.processes.get_number(id);
+  *request.mutable_accepted_losses() = replica_.losses.get_losses();
   request.set_cursor(peer.last_poll.cursor());
   *request.mutable_groups() = to_group_indexes(replica_.get_held_groups());
   const Time request_time = replica_.environment.scheduler.now();
@@ -139,6 +140,8 @@ Future<Status> Synchronizer::poll_peer(Peer& peer, std::string node_id) {
       peer.address, request, kPollTimeout);
   replica_.peers.set_responsive(peer.address, static_cast<bool>(response));
   if (!response) co_return response.error();
+  replica_.trust.observe_poll(node_id, *response);
+  if (!replica_.can_poll()) co_return replica_.make_unloaded_error();
   peer.verification_time = response->trust() != pb::TRUST_VERIFIED
                                ? Time::max()
                                : replica_.environment.scheduler.now() -

@@ -8,23 +8,12 @@ namespace {
 constexpr Duration kHeartbeatInterval = 500ms;
 constexpr int kMaxInitialIncarnations = 16;
 
-bool is_older(const pb::DiskVersion& left, const pb::DiskVersion& right) {
-  return std::pair(left.process_number(), left.generation()) <
-         std::pair(right.process_number(), right.generation());
-}
-
-pb::DiskVersion make_disk_version(const pb::DiskIdentity& identity, const std::string& node_id) {
-  pb::DiskVersion version;
-  version.set_process_number(get_process_number(identity.process_numbers(), node_id));
-  version.set_generation(identity.generation());
-  return version;
-}
-
 }  // namespace
 
 TrustMachine::TrustMachine(Environment environment, std::string node_id, ReplicaDisk& disk,
                            DiskMetadata& metadata, const PlacementCache& placement,
-                           ProcessRegistry& processes, bool accepts_data_loss)
+                           ProcessRegistry& processes, LossRegistry& losses,
+                           const StoreOptions& options)
     : scheduler_(environment.scheduler),
       random_(environment.random),
       node_id_(std::move(node_id)),
@@ -32,12 +21,15 @@ TrustMachine::TrustMachine(Environment environment, std::string node_id, Replica
       metadata_(metadata),
       placement_(placement),
       processes_(processes),
-      accepts_data_loss_(accepts_data_loss) {
+      losses_(losses),
+      accepts_data_loss_(options.accepts_data_loss),
+      readmits_disk_(options.readmits_disk) {
   maintain_metadata();
 }
 
 bool TrustMachine::is_ready() const {
-  if (!metadata_.is_loaded() || trust_.get_trust() == pb::TRUST_EMPTY || !disk_.check_writable())
+  if (!losses_.is_disk_admitted() || trust_.get_trust() == pb::TRUST_EMPTY ||
+      !disk_.check_writable())
     return false;
   return trust_.get_trust() == pb::TRUST_VERIFIED || filter_unknown_fences(current_groups_).none();
 }
@@ -80,6 +72,7 @@ void TrustMachine::mark_compared(uint32_t group_index, Comparison comparison) {
   if (!metadata_.is_current()) return;
   trust_.mark_compared(group_index, placement_.get_map()->groups(group_index).epoch(), comparison);
   if (comparison == Comparison::kBlobs) unsynchronized_groups_.reset(group_index);
+  claim_disk();
 }
 
 void TrustMachine::mark_group_verified(uint32_t group_index, Comparison comparison) {
@@ -92,7 +85,23 @@ void TrustMachine::mark_verified() {
   verification_time_ = scheduler_.now();
   metadata_.get_identity().clear_is_empty();
   metadata_.get_identity().clear_initial_incarnations();
-  metadata_.get_identity().set_node_id(node_id_);
+  claim_disk();
+}
+
+void TrustMachine::observe_poll(const std::string& node_id,
+                                const pb::PollChangesResponse& response) {
+  losses_.merge_losses(response.accepted_losses());
+  losses_.record_peer_answer(node_id, response.trust());
+  claim_disk();
+}
+
+void TrustMachine::claim_disk() {
+  if (!metadata_.is_current() || !losses_.is_disk_admitted() || !trust_.has_counted()) return;
+  pb::DiskIdentity& identity = metadata_.get_identity();
+  if (losses_.has_polled_peers()) identity.clear_adopts_losses();
+  if (trust_.get_trust() != pb::TRUST_VERIFIED) return;
+  identity.set_node_id(node_id_);
+  identity.mutable_verified_version()->set_process_number(processes_.get_number(node_id_));
 }
 
 void TrustMachine::reset_trust(pb::Trust trust) {
@@ -155,7 +164,7 @@ void TrustMachine::start_incarnation() {
   }
   disk_.start_incarnation();
   trust_ = TrustState();
-  if (metadata_.is_current()) accepts_data_loss_ = false;
+  if (metadata_.is_current()) accepts_data_loss_ = readmits_disk_ = false;
   metadata_.invalidate_identity();
   apply_map();
   load_metadata();
@@ -227,14 +236,21 @@ Future<Status> TrustMachine::load_metadata() {
   auto& incarnations = *identity.mutable_initial_incarnations();
   if (incarnations.size() == kMaxInitialIncarnations) incarnations.erase(incarnations.begin());
   if (!has_identity || !incarnations.empty()) incarnations.Add(disk_.peek_incarnation());
+  if (!has_identity || accepts_data_loss_ || readmits_disk_) identity.set_adopts_losses(true);
   initial_disk_version_ = make_disk_version(identity, node_id_);
+  if (identity.verified_version().process_number() == initial_disk_version_.process_number())
+    *identity.mutable_verified_version() = initial_disk_version_;
   processes_.merge_numbers(identity.process_numbers());
   processes_.renew_own_number();
   metadata_.set_identity(std::move(identity));
   if (accepts_data_loss_) {
     log_warning("store {} accepts the loss of what its disk lacks", node_id_);
+    losses_.accept_loss(random_(), node_id_);
     metadata_.get_identity().set_node_id(node_id_);
   }
+  if (readmits_disk_)
+    log_warning("store {} readmits its disk: repeat the erasures since the loss", node_id_);
+  losses_.load_identity();
   reset_trust(metadata_.get_identity().is_empty() && !accepts_data_loss_ ? pb::TRUST_EMPTY
                                                                          : pb::TRUST_RECOVERING);
   check_for_rollback();

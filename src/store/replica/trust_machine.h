@@ -1,6 +1,7 @@
 #pragma once
 
-#include "store/replica/disk_metadata.h"
+#include "store/replica/loss_registry.h"
+#include "store/replica/store_node.h"
 #include "store/replica/trust_state.h"
 
 namespace cuckoo::store {
@@ -12,7 +13,7 @@ class TrustMachine {
  public:
   TrustMachine(Environment environment, std::string node_id, ReplicaDisk& disk,
                DiskMetadata& metadata, const PlacementCache& placement, ProcessRegistry& processes,
-               bool accepts_data_loss);
+               LossRegistry& losses, const StoreOptions& options);
 
   void handle_disk_reset();
   /// Call it whenever the placement map has changed.
@@ -23,6 +24,8 @@ class TrustMachine {
   /// Starts writing them to the disk. Starts a new incarnation if they show that another process
   /// has replaced this one.
   void merge_process_numbers(const ProcessNumbers& numbers);
+  /// Checks the disk against the accepted losses in a peer's answer.
+  void observe_poll(const std::string& node_id, const pb::PollChangesResponse& response);
   /// Records a comparison with a quorum of the group's present replica sets.
   void mark_compared(uint32_t group_index, Comparison comparison);
   void mark_group_verified(uint32_t group_index, Comparison comparison);
@@ -64,6 +67,8 @@ class TrustMachine {
   /// Forgets every comparison. `trust` is not TRUST_VERIFIED.
   void reset_trust(pb::Trust trust);
   void check_for_rollback();
+  /// Once the peers' losses are known, records this store as the user of a disk that has counted.
+  void claim_disk();
   /// True if the store entered the placement map in this incarnation.
   [[nodiscard]] bool has_joined_map() const;
   [[nodiscard]] GroupSet filter_unknown_fences(GroupSet groups) const;
@@ -75,7 +80,9 @@ class TrustMachine {
   DiskMetadata& metadata_;
   const PlacementCache& placement_;
   ProcessRegistry& processes_;
+  LossRegistry& losses_;
   bool accepts_data_loss_;
+  bool readmits_disk_;
 
   TrustState trust_;
   Time verification_time_;
