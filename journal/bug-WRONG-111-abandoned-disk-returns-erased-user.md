@@ -23,5 +23,6 @@ A restarted store cannot know at once, so it passes on no take before a verified
 
 **Not covered.** A loss that an earlier version accepted has no record. Neither has a replacement without `accept-data-loss`, whose case is in `docs/limits.md`.
 If all replicas return to given-up disks while etcd is unreachable or has lost their reports, no running node knows of the loss.
+By reasoning only, a former replica that was down during the loss can also hand over a take that an erasure missed. No test shows these three.
 
 **Tests.** `ArchiveErasure.CoversATakeOnADiskThatWasGivenUpAndReturns`, `Trust.AbandonedDisk*` and `Trust.ReplacementAfterAnAcceptedLossNeedsNoReadmission`.
