@@ -44,3 +44,32 @@ Firefox took up to 3.6 s to return to the beat, on an overloaded machine. Presum
 |---|---|
 | Chromium's echo cancellation, 8 page loads (`echo_cancellation_benchmark.js`, a sawtooth with vibrato as the voice) | The voice arrived -9 to +14 ms later than without it, differently at each load, while the browser reported -11 ms. It fell by 12 to 49 dB under a backing track. No calibration succeeded. Not offered |
 | `latencyHint: 0`, three runs | Round trips of 53 to 85 ms and lags of 98, 120 and 175 ms, against 101 to 122 ms. Not used |
+
+## On a busy machine
+
+Measured in headless browsers on loopback, with 4 cores of a busy 32-core machine, which causes underruns of its own.
+
+`beat`: the microphone hears a backing track of noise through PulseAudio. Each page load calibrates, sings for 8 s, and has its page and then its audio process paused for 100 ms. The load average was 50 to 95.
+
+| | Chromium, 48 kHz | Chromium, 44.1 kHz | Firefox, 48 kHz |
+|---|---|---|---|
+| Page loads in which `calibrate()` succeeded | 20 of 20 | 20 of 20 | 4 of 5 |
+| Error of the browser's own latency | -16 to +24 ms | -29 to +25 ms | Not used |
+| Largest offset of a verified frame | 0.1 ms or less | 0.1 ms | 5.6 ms |
+| Verified frames | 67% | 63% | 33% |
+| Shifts of over 10 ms; of these, before any pause | 31; in 3 loads | 34; in 4 loads | 8; in 5 loads |
+| Time off the beat per shift: median, longest | 0.8 s, 1.6 s | 0.8 s, 1.2 s | 1.1 s, **3.6 s** |
+
+`lag`: two members, each on its own PulseAudio loop, in three alternating runs. The load average was 33 to 45.
+
+| | Chromium | `cuckoo sing --device` |
+|---|---|---|
+| Median lag from microphone to speaker | 101, 121, 122 ms | 104, 65, 109 ms |
+| A device's round trip at the start | 53 to 64 ms | 15 to 35 ms, which underruns then changed |
+| Longest gap in the heard voice when the primary is killed | 40, 60, 60 ms | 40, 60, 60 ms |
+| CPU of three mixers and their relays, in percent of a core; 5.9 to 6.5 without a member | 8.9, 8.2, 8.0 | 5.6, 5.7, 5.8 |
+
+Where the native device had few underruns, the browser's lag was 56 ms longer, mostly in Chromium's audio buffers.
+
+On an idle machine, pausing the page shifted Chromium in none of 40 page loads and Firefox in all 5. Pausing the audio process shifted all 45, by 63 to 85 ms except for one of 21 ms.
+A further idle run of `lag` kept only the output of its first pair: 106 and 47 ms.

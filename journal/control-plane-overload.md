@@ -55,8 +55,30 @@ A take without audio costs each replica about 4.6 ms of CPU, a fifth of it in th
 
 A first run of the faults at this size was invalid: the generator had one thread, which was saturated, so its settlements failed.
 
-A second one ended at its start, because `visit=2000` raised the benchmark's `thread_seat_limit` above 20,000. So the faults were measured only with 10,000 rooms.
+A second one ended at its start, because `visit=2000` raised the benchmark's `thread_seat_limit` above 20,000.
 
 **A collapse that remains.** On ten cores, `40000 --mixers 17 --mixer-cores 5 --coordinators 5 --stores 4 0.1:150 1:20` filled the mixers' cores, and goodput fell to under 200 a second for as long as it ran, although the
 coordinators shed the rest. It was not profiled. From the code, the likely cause is that a control thread that is 100 ms late wakes every quiet room for a second of rounds, and so stays late. In a smaller overload, rounds were a fifth of that thread's time.
 The next step is to keep a stall's effect on health per mixer, and not per room.
+
+## Faults
+
+[The manual](../docs/coordinator.md#control-plane) has two runs with 40,000 rooms, at 4a6f7788. In both, a crash of etcd's leader and a burst of stops miss their goals. Neither was profiled.
+The vCPUs waited for their host for 67 s in the first run and 109 s in the second, beside 5,673 and 3,620 s of CPU time. The second run's phases are shorter, so a fault has more weight in its p99.
+
+The second run's stops, in intervals of 10 s:
+
+| From, s | Successful commands during a song, a second | Their p99, ms | Failed attempts of all commands | Mixers' cores, of 15 | Coordinators' | etcd's |
+|---|---|---|---|---|---|---|
+| 0 | 1,122 | 5,001 | 8,403 | 12.9 | 3.1 | 4.0 |
+| 10 | 1,004 | 3,402 | 34,367 | 13.8 | 3.2 | 4.7 |
+| 20 | 669 | 2,055 | 71 | 11.3 | 2.7 | 5.0 |
+
+The mixers' CPU time is the likely limit, as it was in the earlier runs below. Those had 10,000 rooms and five mixers, on ten cores of a busy machine.
+
+| Case | Result |
+|---|---|
+| The peak's rate with an etcd member down, 40 s | Command p99 159 ms, admission p99 60 ms, no failure |
+| etcd's leader crashes at that rate | With five coordinators, no command failed, the slowest took 2.1 s, and 6 creations were refused. With three, 417 commands between songs and joins, and 548 creations, got 429 or 503 |
+| All rooms stop within 10 s, with a member down | With five cores for the mixers, p99 0.52 s, no failure, and every take finished 14 s after the first stop. With four, p99 3.8 s and 5,831 refused attempts |
+| All rooms start within 10 s, with a member down | Served in about 15 s. Attempts have a p99 of 0.8 s, but 1.5% of the commands get 429 |
