@@ -92,7 +92,7 @@ is partly the mixer's.
 
 ## Silent misconfiguration
 
-[Two causes of delay](bug-WRONG-42-violations-on-several-hosts.md#af_xdp) are removed or reported by the mixer. Two more followed from the guide, and now log a warning:
+[Two causes of delay](bugs/bug-WRONG-42-violations-on-several-hosts.md#af_xdp) are removed or reported by the mixer. Two more followed from the guide, and now log a warning:
 
 - **Ports that are not steered.** The guide asked for steering only with several threads, but a card spreads one port over all its queues. Most datagrams then take the
   socket, on a thread whose seats are priced for AF_XDP, and wait for another queue's timer. Steering them from the mixer was rejected: the rules' table is the operator's, and veth cannot test it.

@@ -25,7 +25,7 @@ These were rejected on paper.
 | 1 | List the bucket for every read | Every read would fail in an outage, and pay a request |
 | 2 | A flag for a superseded take, and a merge of whole stems | A second path beside that of late chunks |
 | 3 | Write a tombstone for each take that the erasure finds | After a failed erasure or deletion, the stores no longer list the take, so the repetition finds nothing |
-| 3 | One record per user, with a time | Keeps the user's hash for good, and a wrong clock erases later takes. It would also cover a newer disk that returns after an erasure on rolled-back ones, which [now waits for an operator](bug-WRONG-111-abandoned-disk-returns-erased-user.md) |
+| 3 | One record per user, with a time | Keeps the user's hash for good, and a wrong clock erases later takes. It would also cover a newer disk that returns after an erasure on rolled-back ones, which [now waits for an operator](bugs/bug-WRONG-111-abandoned-disk-returns-erased-user.md) |
 | 4 | The time in the disk's identity, spread by polls | New code for rebuilds and moves. As the state of an unused take id, it travels like any other |
 
 ## Wrong guesses

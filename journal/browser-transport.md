@@ -17,7 +17,7 @@ A trial before this work carried the client over all three candidates.
 | WebRTC data channel (usrsctp) | 175 ms, 89 to 93 bytes, 0.9 s to resume; only on the page's thread | |
 | WebSocket | Retransmits, and needs a public certificate | The fallback |
 
-Both end at the mixer, with one local UDP socket per connection, so the mix threads see an ordinary client. They first ran on the tunnels' thread, and now in [relay processes](bug-SEC-24-quic-assertions.md).
+Both end at the mixer, with one local UDP socket per connection, so the mix threads see an ordinary client. They first ran on the tunnels' thread, and now in [relay processes](bugs/bug-SEC-24-quic-assertions.md).
 `PathSelector` did not change: the browser's `PathSender` maps a UDP path to WebTransport and a tunnel to WebSocket.
 An endpoint gains only a port and a URL, because three endpoints must fit in one announcement.
 
@@ -63,7 +63,7 @@ Debian's ngtcp2 0.12.1 keeps its assertions, and a peer without a ticket reached
 
 The first fuzzer could find none of these, because its packets failed decryption. `webtransport_fuzz` now replaces or edits a client's plaintext before encryption.
 The libraries are not instrumented, so libFuzzer has no feedback from them, and missed the second in 8,081 runs. With the guards, 112,474 runs of random frame sequences, edits and transport parameters found no more.
-Another such assertion would end only the [relay process](bug-SEC-24-quic-assertions.md).
+Another such assertion would end only the [relay process](bugs/bug-SEC-24-quic-assertions.md).
 
 ## Seat price
 
@@ -75,7 +75,7 @@ Another such assertion would end only the [relay process](bug-SEC-24-quic-assert
 | WebTransport | 42.9 | 52.3 | 50.6 |
 | WebSocket over TLS | 50.0 | 56.7 | 50.8 |
 
-That gave a price of 60 us. In [relay processes](bug-SEC-24-quic-assertions.md), at a load average of 75, with 180 to 201 members' worth delivered (measured):
+That gave a price of 60 us. In [relay processes](bugs/bug-SEC-24-quic-assertions.md), at a load average of 75, with 180 to 201 members' worth delivered (measured):
 
 | Transport | Run 1 | Run 2 | Run 3 |
 |---|---|---|---|

@@ -1,7 +1,7 @@
 # Capture fences instead of the save lease
 
 **Problem.** A mixer checks frames against its own copy of the capture windows, which is outdated once it has been replaced unnoticed. The
-[save lease](bug-LOSS-33-former-primary-saves.md) let six voters and a timer of 440 ms decide whether it could still save. Three cases got through it (LOSS-33, LOSS-40, SEC-19),
+[save lease](bugs/bug-LOSS-33-former-primary-saves.md) let six voters and a timer of 440 ms decide whether it could still save. Three cases got through it (LOSS-33, LOSS-40, SEC-19),
 and it stopped saving in cases that were safe (MISS-70, MISS-79). It was kept so that a singer could be muted while two stores were down. That promise is withdrawn.
 
 **Decision.** [Capture fences](../docs/failover.md#capture-fences): two stores sync a fence before the command commits, and every writer reads the fences from two stores between closing a chunk and sending it.
@@ -71,4 +71,4 @@ node had recorded the loss, so 876 muted frames were stored (simulated). A lift 
 
 ## Not covered
 
-A fence ends a capture, and a stop does not. Until the singer's last declaration is sealed ([SEC-23](bug-SEC-23-modified-app-adds-after-leave.md)), a cut-off mixer that missed a stop saves frames past it, which the take keeps but does not render, as it would from an upload.
+A fence ends a capture, and a stop does not. Until the singer's last declaration is sealed ([SEC-23](bugs/bug-SEC-23-modified-app-adds-after-leave.md)), a cut-off mixer that missed a stop saves frames past it, which the take keeps but does not render, as it would from an upload.

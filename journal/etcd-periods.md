@@ -1,6 +1,6 @@
 # A node trusts etcd only along unbroken connections
 
-**Problem.** [WRONG-82](bug-WRONG-82-restored-etcd.md) had two cases left. A backup that was newer than the stores' records went unnoticed and unreported. And a primary that had been cut off since before
+**Problem.** [WRONG-82](bugs/bug-WRONG-82-restored-etcd.md) had two cases left. A backup that was newer than the stores' records went unnoticed and unreported. And a primary that had been cut off since before
 the backup committed on it: its record matched, and it had seen no later revision.
 
 **Rule.** A restore ends the process of every member. So etcd has not been restored as long as an older connection answers after each new one. After any other change of connections,

@@ -174,7 +174,7 @@ and one lacked its script's partition of all three mixers, whose port found SEC-
 | `client/checkpoints_fill_spool_on_slow_disk.py` | LOSS-36 | Covered by `SpoolTest.CheckpointsOnASlowDiskLeaveTheSpaceToTheFrames` |
 | `client/checkpoints_fill_spool_under_noise_gate.py` | LOSS-36 | Covered by `SpoolTest.TheCheckpointsOfATakeWithManyGapsLeaveTheSpaceToItsFrames` |
 | `operator/damaged_directory_deleted_with_last_copy.py` | LOSS-37 | Covered by `Removal.QuarantinedFilesAreKeptOnlyIfAChunkWasLostAfterTheQuarantine` |
-| `history/lease_survives_new_placement.py` | LOSS-38 | Covered by `SaveFenceTest.ThreeCutOffMixersSaveNothingAfterAMuteInTheRecoveredRoom`, `SaveFenceTest.BothDevicesKeepTheirAcknowledgedFramesAfterASecondJoin`. Without a member's clock, the mute waits for the singer ([SEC-22](bug-SEC-22-mute-after-clock-skip.md)) |
+| `history/lease_survives_new_placement.py` | LOSS-38 | Covered by `SaveFenceTest.ThreeCutOffMixersSaveNothingAfterAMuteInTheRecoveredRoom`, `SaveFenceTest.BothDevicesKeepTheirAcknowledgedFramesAfterASecondJoin`. Without a member's clock, the mute waits for the singer ([SEC-22](bugs/bug-SEC-22-mute-after-clock-skip.md)) |
 | `history/lease_beside_previous_successor.py` | LOSS-39 | Withdrawn: needs a program of f00763d or 0.1.0 |
 | `history/lease_renewed_by_other_rooms_heartbeats.py` | LOSS-40 | Withdrawn: needs a program of f00763d or 0.1.0 |
 | `client/upload_blocked_by_one_machine_clock.py` | LOSS-41 | Covered by `UploadPermissionTest.ClocksThatWereAheadDoNotBlockUploadsAfterTheirCorrection` |

@@ -44,7 +44,7 @@ One arena copy for the draft, a second serialization and a parse on each standby
 |---|---|
 | A mixer refuses rooms while its control thread uses over 80% of a core, or over 10% with timers 40 ms late | Tests only. The thresholds are not measured |
 | The coordinators' queues serve by class | Simulated at five times the capacity: all 20,000 requests of the first class are served, against 3,841 |
-| Seals wait at the mixer while a command is overdue | Tests only. [HANG-22](bug-HANG-22-stop-wave-on-starved-etcd.md) is unchanged: 48.9 s in the simulator, because probes sustain that overload |
+| Seals wait at the mixer while a command is overdue | Tests only. [HANG-22](bugs/bug-HANG-22-stop-wave-on-starved-etcd.md) is unchanged: 48.9 s in the simulator, because probes sustain that overload |
 
 Delay alone would refuse rooms whenever the host is busy, and CPU time alone misses a thread that shares its core, so admission uses both.
 Real overload runs of both versions got under one core for the whole cluster, and show nothing.

@@ -157,6 +157,6 @@ loss begins, with a gap of 250 ms and no steal time, and then recovered. The cau
 does not show that 557 seats avoid it.
 
 **The price is therefore 20 us again.** A default at which the worst case fails would buy seats with late mixes. At 720 seats the survivors use about 70% of their cores,
-so the next step is to trace that window ([MISS-91](bug-MISS-91-late-window-at-the-onset-of-loss.md)), and not more speed.
+so the next step is to trace that window ([MISS-91](bugs/bug-MISS-91-late-window-at-the-onset-of-loss.md)), and not more speed.
 
 The trace, and the price of 13 us that followed, are in [worst-case-overload.md](worst-case-overload.md).

@@ -25,8 +25,8 @@ These six failed at 6a17ad89, besides 53001006 (WRONG-100). None loses a frame.
 
 | Seed | Failure | What the history shows | Bug |
 |---|---|---|---|
-| 53007352 | `mix_complete`, and a gap of 418 ms | The successor had been paused while it received the room, so its room clock was 487 ms behind. The seed passes with the fix | [MISS-80](bug-MISS-80-paused-standby-has-late-clock.md) |
-| 53006237 | Gap of 355 ms | The new primary stopped receiving as it took over, and its packets still counted as acknowledgements for a round trip | [MISS-81](bug-MISS-81-one-way-cut-after-takeover.md) |
+| 53007352 | `mix_complete`, and a gap of 418 ms | The successor had been paused while it received the room, so its room clock was 487 ms behind. The seed passes with the fix | [MISS-80](bugs/bug-MISS-80-paused-standby-has-late-clock.md) |
+| 53006237 | Gap of 355 ms | The new primary stopped receiving as it took over, and its packets still counted as acknowledgements for a round trip | [MISS-81](bugs/bug-MISS-81-one-way-cut-after-takeover.md) |
 | 53001405 | Gap of 320 ms | A kill and a drain moved the room while a singer with a round trip of 150 ms was offline for 15 s. It first sent to the new primary 218 ms after returning, and the frames of the next 200 ms were not mixed either | MISS-9 |
 | 53002543 | Two unsent mixes are counted | A singer with a round trip of 150 ms joined just before the primary was cut off for 250 ms. The backup ended 120 ms before the primary's first mix to that singer | MISS-35 |
 | 53001890 | 3.41% concealed | Two of three rooms failed over at 5 s, and by 7.5 s most singers had gone offline for good, so the pool is small. With the fault after the song, 0.86% | MISS-35 |
@@ -49,7 +49,7 @@ Fifteen failed at 8457e5a3. None loses a frame or gives a wrong answer. "Passes 
 
 | Seed | Failure | What the history shows | Bug |
 |---|---|---|---|
-| 71001981, 71002107, 71008319 | Takes never read | A fault of 40 s was never undone | The harness; [fixed](bug-CHECK-11-checker-gaps.md) |
+| 71001981, 71002107, 71008319 | Takes never read | A fault of 40 s was never undone | The harness; [fixed](bugs/bug-CHECK-11-checker-gaps.md) |
 | 71003461 | Two mixes 5.02 ms early | They left 3.9 ms early. Both members were then suspended, and the checker took the mixer's clock offset from a sample after their return, with 1.1 ms of drift | The checker; it now interpolates |
 | 71002448 | A command takes 3.2 s | All disks were full for 0.1 s, and the primary then lost etcd. The standby reported the stores as lost for 3 s more than the primary, so it looked less healthy | MISS-36; fixed: a standby at which a command waits reports the stores after 1 s |
 | 71001288 | Gap of 395 ms | A singer's uplink became 30 ms slower just before a pause of 147 ms. The standby raised its deadline by 10 ms a tick, and the primary did so again from 0 after it resumed. Passes without the link change | MISS-35, MISS-39 |

@@ -3,7 +3,7 @@
 ## Problem
 
 With 720 seats a thread, `worst-case.toml` in the standard profile failed one run in three, in the window in which every link begins to lose 10%
-([MISS-91](bug-MISS-91-late-window-at-the-onset-of-loss.md)). That kept the default at 557 seats, although `reference` passed at 810.
+([MISS-91](bugs/bug-MISS-91-late-window-at-the-onset-of-loss.md)). That kept the default at 557 seats, although `reference` passed at 810.
 
 ## Trace
 

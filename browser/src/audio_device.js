@@ -13,7 +13,7 @@ const DEFAULT_OUTPUT_LATENCY_MS = 40;
 
 /** @param {AudioContext} context */
 function readOutputLatencyMs(context) {
-  // Reading outputLatency can deadlock the page with the audio thread: journal/bug-CHECK-13-*.md.
+  // Reading outputLatency can deadlock the page with the audio thread: CHECK-13 in journal/bugs/.
   const isFirefoxOnLinux = /\(X11;.*\bFirefox\//.test(navigator.userAgent);
   const latency = isFirefoxOnLinux ? undefined : context.outputLatency;
   return latency === undefined ? DEFAULT_OUTPUT_LATENCY_MS : 1000 * latency;
