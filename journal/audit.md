@@ -260,7 +260,7 @@ These runs were judged with two exemptions that the audit no longer makes:
 
 - While all servers are down, and for 15 s afterwards, gaps, lag, concealment, late mixes and command latency did not count.
   Audio resumed within 8.8 s of those cuts, which lasted 6.4 and 7.3 s. Including them, 11.5% of that run was concealed.
-- The first second of a [slow mixer](../docs/failover.md#slow-mixers) counted as its failover, so `timeliness` left
+- The first second of a [slow mixer](../docs/failover.md#other-failures) counted as its failover, so `timeliness` left
   out its late mixes. Gaps and lag counted.
 
 ### Misses

@@ -115,3 +115,44 @@ A single budget for all faults exceeded 2 GB, so each case combines two kinds. T
 
 One miss remains there: a command that is retried through the loss of all three mixers takes up to 3.4 s, against 2 s, and a member who
 moves misses a few mixes. `SlowRecoveryTest` therefore judges that scenario on neither latency nor `timeliness`.
+
+## Special cases of the rules in 0.2.0
+
+- A second standby adds the rank delay to T, unless the first is silent. A first standby that is new to the room leaves it to the second until every member has reached it, for up to 600 ms.
+- For 2 T of silence, one streaming member starts a backup for all, and so do a majority's alarms at any time. Otherwise it takes two, or a confirmed alarm, and only those who stream get mixes.
+- A backup lasts until 600 ms after a new member's first packet, even across another mixer's takeover.
+- A member counts towards a majority for 1.5 s after its last packet, or for T if that was an alarm.
+- A member's report of the primary's health, or of an epoch, counts only as far as the beacons of the mixer that it names confirm it, unless that mixer is silent.
+- A standby at its seat limit declines a handover, unless a command waits and the primary has lost etcd. A primary that has lost the stores replaces it, or hands it the room if all its peers are as full. A thread that mixes as many members as its limit declines even then.
+- A backup takes its seats at once. A standby has time to spare up to its seat limit, or up to a sixteenth more if the primary is silent.
+- An overloaded standby backs up only a primary that stays silent.
+- A room without members moves once the primary has not mentioned it for 5 s, or for 1 s if it is no longer registered.
+  While a command or join waits, it moves after 0.5 s without heartbeats, or after 1.25 s if a member was connected until then or has yet to connect.
+- A new standby dates its first copy of the room clock by the primary's monotonic clock, which it knows from its polls, so a delayed copy does not set it back.
+- A standby that has had no beacon for 20 s reads the room clock through a coordinator.
+- A mixer that reaches neither etcd nor half of its peers may have been dropped. Once a room's members have left it, it serves none that returns.
+
+The new primary claims the room's etcd record, and clients resend the frames that were not yet saved. It replaces lost standbys one
+at a time, 750 ms apart, and only with mixers that answer, so clients always keep a mixer they know. A standby in its own rack is replaced in the same way.
+
+If all three mixers are lost, a member rejoins after 600 ms and has the room [placed again](../docs/coordinator.md#rooms-that-lose-all-three-mixers). It sings again after about 0.8 s and four round trips (simulated). The former mixers may be cut off only from the cluster,
+so a member also rejoins once its primary has lacked etcd for 15 s, or for about 1 s if it has lost most peers too and no standby has etcd. The new primary refuses commands until every member has arrived, or for those 15 s.
+A mixer that regains etcd, or its registration, reads the record of each of its rooms, and gives up those that were placed again. A primary that has lost a standby checks every 5 s that the room still exists.
+
+`cuckoo node drain` and SIGTERM hand each room to the peer with the most free seats, and move the
+mixer's standby roles. A drain ends only when other mixers can take the rooms within their seat limits, give or take one room, or the rooms close.
+A handover to a mixer that is new to the room waits for each member whose link is down, for up to 10 s. Any handover waits up to 5 s for the connected members to reach its target.
+A thread that takeovers have put above its capacity hands those rooms on in the same way, a few at a time, once a peer has an
+eighth of the seat limit more free seats. One that is above its seat limit hands the excess to any peer below its own after 3.5 s. A new room admits members only once a standby holds it.
+
+### A member who is cut off from the primary
+
+No mixer can check an alarm, so **while the primary works, a minority's alarms affect no other member**: they start no backup and move no room.
+A standby instead **relays** each alarmed packet to the primary, which mixes and saves its frames. Once three such packets in a row have come without a direct one
+between them, or with a confirmed alarm, it also sends the member's mixes and save progress back through that standby, the first if both relay.
+The member keeps streaming to the primary, so the relay ends when the path returns. `cuckoo_mixer_relayed_mixes_total` counts those mixes.
+
+The gap is one round trip and about 80 ms (simulated), or two round trips if only the downlink is cut. Two cases add about 40 ms, on short round trips only:
+a cut of the uplink alone, and more new alarms at once than a standby's [budget](worst-case-overload.md) covers.
+An app on libcuckoo of 3f11dee7 is heard and saved in the same way. But it resends no lost frame through a standby, and uploads those after the take;
+and it cannot start singing until it has reached the primary once.

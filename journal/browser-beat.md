@@ -73,3 +73,44 @@ Where the native device had few underruns, the browser's lag was 56 ms longer, m
 
 On an idle machine, pausing the page shifted Chromium in none of 40 page loads and Firefox in all 5. Pausing the audio process shifted all 45, by 63 to 85 ms except for one of 21 ms.
 A further idle run of `lag` kept only the output of its first pair: 106 and 47 ms.
+
+## Figures of 0.2.0 in full
+
+Measured in headless browsers on loopback, at 4a6f7788 on 32 otherwise idle vCPUs. Run a benchmark with `scripts/test-browser benchmarks/browser/NAME_benchmark.js`.
+
+`beat`: the microphone hears a backing track of noise through PulseAudio. Each page load calibrates, sings for 8 s, and has its page and then its audio process paused for 100 ms. The three columns ran concurrently.
+
+| | Chromium, 48 kHz | Chromium, 44.1 kHz | Firefox, 48 kHz |
+|---|---|---|---|
+| Page loads in which `calibrate()` succeeded | 20 of 20 | 20 of 20 | 5 of 5 |
+| Page loads within 10 ms of the beat until the first pause | 20 of 20 | 20 of 20 | 5 of 5 |
+| Error of the browser's own latency | 0 to +14 ms | -2 to +17 ms | Not used |
+| Largest offset of a verified frame | 0.1 ms or less | 0.2 ms | 1.7 ms |
+| Verified frames | 78% | 75% | 55% |
+| Shifts of over 10 ms, each after a pause | 20 | 20 | 10 |
+| Time off the beat per shift: median, longest | 0.74 s, 0.94 s | 0.76 s, 0.94 s | 0.78 s, 0.92 s |
+
+A busy machine causes underruns of its own. [At a load average of 50 to 95](browser-beat.md#on-a-busy-machine), 7 of 40 page loads in Chromium and all 5 in Firefox shifted before any pause,
+a shift lasted up to 1.6 s and **3.6 s** respectively, and one calibration failed in Firefox.
+
+`lag`: two members, each on its own PulseAudio loop, in three alternating runs.
+
+| | Chromium | `cuckoo sing --device` |
+|---|---|---|
+| Median lag from microphone to speaker | 107, 96, 101 ms | 49, 49, 50 ms |
+| A device's round trip at the start | 53 or 64 ms | Not recorded |
+| Longest gap in the heard voice when the primary is killed | 60, 40, 40 ms | 60, 60, 60 ms |
+| CPU of three mixers and their relays, in percent of a core; 8.5 to 11.5 without a member | 12.4, 12.3, 13.8 | 9.6, 8.6, 9.4 |
+
+The browser's lag was 47 to 58 ms longer, and 59 ms in one more pair of runs. That is mostly in Chromium's audio buffers, and misses the goal of 15 ms.
+
+| Other figures, at a load average of 50 to 100 | |
+|---|---|
+| The package's download | 593 kB with gzip, of which `cuckoo.wasm` is 571 kB (467 kB with Brotli, 1.45 MB uncompressed) |
+| The room page's download, without the song | 548 kB; coordinators serve the package with Brotli |
+| From opening a tab to a connected member | 0.9 to 1.9 s (40 page loads) |
+| From blocking UDP to WebSocket | 1.1 and 1.2 s |
+| From the end of a total outage of 10 s, and of 30 s, to an answer from the mixer | 1.1 and 1.5 s, over WebSocket; WebTransport was back after 11 and 40 s |
+| The relay's time per mix, by `browser_relay_benchmark 200`, three runs | WebTransport 33 to 37 us, `wss` 37 to 40 us; a native tunnel 36 us |
+
+A browser's seat thus is priced at about 2.4 native ones.

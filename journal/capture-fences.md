@@ -4,7 +4,7 @@
 [save lease](bugs/bug-LOSS-33-former-primary-saves.md) let six voters and a timer of 440 ms decide whether it could still save. Three cases got through it (LOSS-33, LOSS-40, SEC-19),
 and it stopped saving in cases that were safe (MISS-70, MISS-79). It was kept so that a singer could be muted while two stores were down. That promise is withdrawn.
 
-**Decision.** [Capture fences](../docs/failover.md#capture-fences): two stores sync a fence before the command commits, and every writer reads the fences from two stores between closing a chunk and sending it.
+**Decision.** [Capture fences](../docs/commands.md#capture-fences): two stores sync a fence before the command commits, and every writer reads the fences from two stores between closing a chunk and sending it.
 
 ## Where the fence is checked
 
@@ -72,3 +72,14 @@ node had recorded the loss, so 876 muted frames were stored (simulated). A lift 
 ## Not covered
 
 A fence ends a capture, and a stop does not. Until the singer's last declaration is sealed ([SEC-23](bugs/bug-SEC-23-modified-app-adds-after-leave.md)), a cut-off mixer that missed a stop saves frames past it, which the take keeps but does not render, as it would from an upload.
+
+## Special cases of the rule in 0.2.0
+
+| Case | Result |
+|---|---|
+| Two of the room's stores are unreachable, or take over 1.5 s to sync | A mute, removal, leave or second join that ends a capture gets `unavailable`. A singer's own app still mutes at once |
+| The command never commits | The primary finds the fence in step 2, has two of the room's stores confirm that etcd is [no backup](../docs/etcd.md#incarnations), and lifts it with a `lift_fence` event. Until then, only that singer's frames wait, on the mixer and in the app |
+| etcd is lost during the commit | The outcome is unknown, so that singer's frames wait until etcd returns. A primary that already knows of the outage writes no fence |
+| The take is sealed after that run's last declaration, mute or leave | The seal's own write carries a permanent fence, so a stop costs no further round trip. Until the take is finished, a mute writes that fence too |
+| The take has been sealed without that run's last declaration | The room follows the capture until an event ends it, or the run declares a later take. That fence is permanent too, because only a mixer with an outdated record still admits frames for the take |
+| A store restarts, or joins the group | It answers once it has copied the take states, and with them the fences. An answer from its [earlier process](../docs/take-store.md#trust-and-quorums) no longer counts |

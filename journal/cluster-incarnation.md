@@ -44,3 +44,17 @@ The corrected model has 2.9 million states, and each of seven planted faults fai
 ## The limit
 
 A store records what it has seen twice a second, and reports once a second. A backup from after that passes the stores' checks. [etcd-periods.md](etcd-periods.md) covers those backups.
+
+## Every guard in 0.2.0
+
+| Guard | Stops |
+|---|---|
+| Every write is conditional on a key of the writer's incarnation | Writes to an empty etcd, and those of a node that has missed a recovery |
+| No answer may have a lower revision than one seen before the call | Reads of an empty or restored etcd by a running node |
+| A store keeps its incarnation and the revisions of etcd and of its own report on disk, twice a second | A restore while every node was down |
+| A node that notices a loss deletes the incarnation's key, and writes the reason into the record | All other nodes |
+| In each new [period](../docs/etcd.md#periods), a coordinator checks etcd against most of the stores that are present | Room lists, events, erasures, relayed writes and the placement of lost rooms, before a store has noticed |
+| In each period but its first, a mixer checks etcd against two stores | The commands of a primary that was cut off while the backup was made |
+| Both also compare etcd's Raft index with an earlier one, which the attestation records | `etcdctl snapshot restore`, which resets the index. This needs no store |
+| An erasure is answered once most present stores have a later report's revision on disk | The return of an erased id |
+| Before it lifts a [capture fence](../docs/commands.md#capture-fences), a primary checks etcd against two of the room's stores | The saving of a singer whose mute the backup lacks |

@@ -93,3 +93,22 @@ before the claim would save one. The limit was left as it is, so such seeds fail
 A real run on an overloaded host left two rooms silent for 17 s. A deposed primary gave its successor consent
 while its own commit was in flight. That marked its own draft as fixed, so it announced a position that the
 successor had moved. A primary now abandons its draft once it has consented. No random seed had found this.
+
+## Special cases of the rules in 0.2.0
+
+A play, pause, seek or stop takes effect 450 to 840 ms after its announcement, unless its primary fails between the commit and the announcement (see below). If the commit returns too
+late for that, the primary, which has told nobody, commits a later position. An announced position never moves.
+Likewise, a mute or removal whose commit is over 100 ms late is committed again with a later tick, at most twice.
+Clients relay signed announcements to a mixer that is behind, so a standby
+mixes the right segment even without etcd, or while its control thread is stalled.
+
+Before announcing, the primary gets the consent of each standby, through two coordinators if the standby does not answer within 20 ms.
+A standby that neither path reaches is named in the record as unasked. A successor can thus tell a command that committed
+but was never announced, and gives it a new position; if it was unasked or dropped, it consults the standbys that were asked.
+A replaced primary also tells its successor what it has left unannounced, and any primary tells its standbys of a position that is still unannounced 350 ms ahead.
+
+Members can hear of a command late if the primary dies or freezes before announcing while commits are slow, and either had
+just got consent or had reached no surviving standby by either path. The first case lasts about one round trip
+inside the cluster, and cannot be closed, because the last message can always be lost. The same holds if all three mixers die between a
+commit and its announcement. A successor cannot tell these cases from one in which an unreachable member has heard, so it keeps the position.
+Members then join at the room's current position, and libcuckoo raises `CUCKOO_EVENT_LATE_COMMAND`.

@@ -46,7 +46,7 @@ On 32 idle vCPUs, with 40,000 rooms and 17 mixers.
 |---|---|
 | Before these changes; 3 coordinators, 3 stores, on disk | Opening 670 rooms a second saturated the coordinators, and most creations were refused |
 | Merged commits; 6 coordinators, 3 stores, on disk | 400 rooms a second opened with a p99 of about 60 ms. Twice the peak collapsed within 20 s: the stores used over a core each and finished under 200 takes a second, of 380 |
-| All changes, with refusal after 200 ms; 6 coordinators, 6 stores, on tmpfs | Twice the peak held for 10 minutes: see [the manual](../docs/coordinator.md#control-plane) |
+| All changes, with refusal after 200 ms; 6 coordinators, 6 stores, on tmpfs | Twice the peak held for 10 minutes: see [the manual](../docs/scale.md) |
 
 In the last run the p99 of commands between songs rose from 190 to 300 ms, and was 423 ms in the last 30 s. etcd's file grew meanwhile from 1.3 to 4.0 GB, and each member collected garbage every 4 to 6 s at its limit of 4 GiB.
 Which of them causes the rise was not established. 109 creations were refused by the new rule in short stalls, so its delay became 350 ms.
@@ -63,7 +63,7 @@ The next step is to keep a stall's effect on health per mixer, and not per room.
 
 ## Faults
 
-[The manual](../docs/coordinator.md#control-plane) has two runs with 40,000 rooms, at 4a6f7788. In both, a crash of etcd's leader and a burst of stops miss their goals. Neither was profiled.
+[The manual](../docs/scale.md) has two runs with 40,000 rooms, at 4a6f7788. In both, a crash of etcd's leader and a burst of stops miss their goals. Neither was profiled.
 The vCPUs waited for their host for 67 s in the first run and 109 s in the second, beside 5,673 and 3,620 s of CPU time. The second run's phases are shorter, so a fault has more weight in its p99.
 
 The second run's stops, in intervals of 10 s:
@@ -82,3 +82,26 @@ The mixers' CPU time is the likely limit, as it was in the earlier runs below. T
 | etcd's leader crashes at that rate | With five coordinators, no command failed, the slowest took 2.1 s, and 6 creations were refused. With three, 417 commands between songs and joins, and 548 creations, got 429 or 503 |
 | All rooms stop within 10 s, with a member down | With five cores for the mixers, p99 0.52 s, no failure, and every take finished 14 s after the first stop. With four, p99 3.8 s and 5,831 refused attempts |
 | All rooms start within 10 s, with a member down | Served in about 15 s. Attempts have a p99 of 0.8 s, but 1.5% of the commands get 429 |
+
+## The queues in detail in 0.2.0
+
+| Limit | Beyond it |
+|---|---|
+| 6 requests start per event-loop iteration | They queue, so that etcd's and the mixers' replies are still read |
+| 256 commands and joins in flight | They queue |
+| 64 admissions in flight; each timeout halves that, down to 4, and each success adds one | They queue, and are refused without a write after 500 ms, unless their idempotency key has a room |
+
+The first two queues serve by class, and a full one drops a request of a lower class first. They hold a request for up to 2.5 s, which covers a burst or an etcd election.
+Once requests of a class or of earlier ones have queued for that long, that class gets 429 after 100 ms, before its client would try another coordinator.
+`cuckoo_coordinator_overloaded` is then 1, and an indexer's status has a `refusal_reason`.
+
+New rooms are refused already while either queue has been non-empty for 350 ms. A coordinator then reads the idempotency keys of 100 such requests a second, and answers the others with 429.
+
+| Order | In the first queue | In the second |
+|---|---|---|
+| 1 | All other requests | All other commands, and the rejoins of running apps |
+| 2 | Tickets and joins | First joins, `set_song` and `set_ready` |
+| 3 | New rooms | |
+
+A mixer starts four writes of room records per event-loop iteration, those of rooms with a take in progress first. So a burst waits before its commands have positions, and does not delay
+the standbys' consent. Seals come last. While a command has waited 250 ms at a mixer, that mixer runs four seals at a time, and the others wait there for up to 10 s.

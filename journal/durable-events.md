@@ -49,3 +49,32 @@ Every maintenance transaction has a condition on each key that it changes, so th
 - **Events under the rooms' prefix** would have shared one watch and one barrier. But each listing of the rooms would have included up to 500,000 events, and their tombstones.
 - **Unmerged keys** would have been simpler, with the same puts and deletions. Every indexer would have listed 500,000 keys at its start instead of 8,300.
 - **A secret's rotation** would have made the old segments unreadable in a quiet cluster, because nothing rewrote them. The first indexer now encrypts them again.
+
+## Maintenance and cost in 0.2.0
+
+### Maintenance
+
+| Transaction | By | When |
+|---|---|---|
+| Merge small segments | The first indexer | Those with fewer than 16 batches have 60 in all |
+| Move the oldest 40 segments to an object, and raise `start` | The first indexer | 500,000 newer events exist |
+| Delete an object's entry, and an hour later the object | The first indexer | It is 48 hours old |
+| Encrypt a segment again | The first indexer | Its secret is not the first of `cluster_secret_file` |
+| Remove a user's id from a segment | The indexer that serves the erasure | Before the erasure is answered |
+
+Each has a condition on every key that it writes or deletes. So two indexers that both take themselves for the first do no harm, and a
+merge or move that was planned before an erasure cannot restore the id.
+
+While no indexer reaches etcd, the keys accumulate unmerged. A segment that no secret decrypts is kept, and the cursors before it get `conflict`.
+
+### Cost
+
+Measured with `GOMAXPROCS=4 GOGC=2000 GOMEMLIMIT=4GiB event_feed_benchmark`, which writes to one member of etcd 3.4.23 at the peak's rate, on four cores of a busy virtual machine.
+
+| Case | Options | Result |
+|---|---|---|
+| etcd's CPU, three runs | `--duration-s 20` | 0.65 to 0.68 cores; 0.48 to 0.56 with `--no-events` |
+| One indexer lists the keys after a cut of 120 s | `--cut --duration-s 120` | 4.0 s; no write failed |
+| After a cut of 270 s | `--cut --duration-s 270` | 15.8 s; no write failed |
+
+The listing's time is quadratic in the length of the cut.

@@ -55,3 +55,30 @@ the earlier ones are still the indexers. A relay now merges only if every regist
 
 - **Bytes decide the memory.** At twice the peak etcd takes 18.5 MB/s, and its file grew to 4.0 GB in ten minutes. Writing less would help there, and not with the CPU.
 - The simulated nodes use neither the relay nor the batcher, so the merger runs only in its own tests and in real processes. In the ten-minute run, the feed had each of 227,002 takes' stop and finish once and in order.
+
+## Batching and the choice of a member in 0.2.0
+
+### Batching
+
+etcd's cost is mostly per request and per key, so nodes batch their writes and coordinators their reads. That delays a call by about 20 ms, or up to 100 ms in a large cluster.
+
+One mixer writes too rarely to fill a batch. From about 100 writes a second in the cluster, mixers and stores therefore
+send their conditional writes through one of up to four coordinators, the **commit relays**. If a relay
+fails a write or is silent for 300 ms, the node repeats it directly; a timeout of etcd itself does not count. A write's conditions let only one copy commit.
+
+A relay merges up to 59 writes of different keys into one transaction, with all their conditions and one key for all their events. Commands and seals thus share transactions.
+If a condition fails, nothing is written, and each write commits separately, as do those of the next 500 ms. The creation and deletion of a room are never merged.
+
+### Losing a member
+
+A node uses one member at a time: the leader, in a cluster of up to 32 nodes. When a call fails or takes 150 ms, the node probes the members with a linearizable read,
+and moves to the first that answers, which has a quorum. Reads and watches are repeated there, but a write that was already sent ends with an unknown outcome.
+After 2.5 s without an answer, a node of a large cluster probes less often, down to once a second.
+A mixer counts etcd as lost after 650 ms of silence. Above 75 nodes these timeouts grow, up to 600 ms and 2 s.
+A room whose write is unanswered counts it as lost after 1.1 s at most, and moves to a standby whose renewals are on time.
+
+If etcd answers, but nothing quickly for 750 ms, requests are waiting in its queue. A node then adds twice the last latency to its timeouts and probe intervals. Above 400 ms it also reduces its calls in flight, down to one read and one write.
+The first quick answer ends that.
+
+Each node renews a 4 s lease every 250 to 700 ms, so an idle node notices too. It also reads every 5 s, because a leader whose log has stalled still renews leases. So that retries do not overload a recovering etcd, each unanswered call halves
+the calls that a node may have in flight. Others wait for up to 1 s and then fail unsent; lease renewals never wait.

@@ -14,7 +14,7 @@ of three unless stated. A command includes about 35 ms of start-up.
 
 Part `rooms`, in milliseconds. It needs Chromium and `npm ci`. etcd and the coordinators are real; the rooms,
 of four singers each, are static records, and a stub answers for their mixers.
-[Coordinator](../docs/coordinator.md#control-plane) has the times under the peak's commands.
+[Coordinator](../docs/scale.md) has the times under the peak's commands.
 
 | Call | 400 rooms | 4,000 rooms | 40,000 rooms, 301 mixers |
 |---|---|---|---|

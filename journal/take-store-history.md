@@ -85,3 +85,31 @@ A moved take now only marks its segments, and a segment is erased once its mark 
 | Mark the segment (kept) | 0.44 | 0.63 |
 
 The price: the bytes of a take that is deleted just after its move stay that much longer.
+
+## Repair and deletion in detail in 0.2.0
+
+A new or emptied store copies whole takes in batches, 16 requests at a time. Requests grow while one and its commit take under 200 ms, and shrink otherwise,
+so a rebuild runs at the speed of the disks and the network without queueing in front of saves. Other takes are repaired one by one, at 100 MB/s. `repair_mb_per_s` limits both.
+
+The scrubber verifies every checksum, and that each finished take has its chunks. It reads at `scrub_mb_per_s`, plus twice the rate of appends unless the disk is slow,
+and resumes after a restart. At 15 MB/s of appends, a pass over 4 TB takes 28 hours (calculated).
+
+### Deletion
+
+Takes are kept until deleted, on the stores or in the [archive](../docs/archive.md). With `retention_days`, a take is deleted once two stores agree that it
+has expired. Its age counts from its first seal, by the later clock of two stores, so one wrong clock or setting deletes nothing. An index by that time lists the expired takes. Each commit of a store deletes up to 1,200 chunks, or one larger take: at most 20 four-minute takes a second, which is 160 MB/s with four singers, or about 1,000 small ones (calculated). A deleted take leaves a permanent
+tombstone, which keeps old disks from bringing it back.
+
+Erasing a user rewrites the chunks and every revision's manifest of each finished take without that member, and
+later additions by that member are refused. Removed bytes are zeroed on disk in the background. The store also rewrites the
+tables of its index that had the hash of the user id, once the disk has space for a copy of those plus 256 MiB.
+
+A hash of each member's user id is saved with their first chunk, so listing and erasure also find a take
+that was open when etcd was lost.
+An erasure is reported as incomplete while the user has frames in an open take, or while a store
+keeps a [`damaged-*` directory](../docs/runbooks/store-disk-damaged.md).
+
+Zeroing frees the whole 4 KiB blocks of a deleted take, about two thirds of its bytes. Compaction frees the rest: it
+rewrites each full segment file of which over 5% is wasted, while the disk has at least 128 MiB free. A file
+of which a quarter awaits zeroing is rewritten at once instead. The chunks of a take that has moved to the archive are zeroed once their file has had no such move for 30 s,
+or at once below 2 GiB of free space. Most files are then deleted whole.

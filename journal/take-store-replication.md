@@ -159,3 +159,33 @@ left it out. The third store's acknowledgement then arrived within its 5 s, and 
 | The sealer reads its own disk again | Fixes that seed, in which it was the slow store, but not the other two cases |
 | Fence all three replicas before leaving a hole | Misses catch-up, which gives up on a corrupt chunk in the same way |
 | Ask every replica again after 5 s (kept) | No acknowledgement counts after that. Only a seal that finds such a chunk waits |
+
+## Sealing, reading and placement in detail in 0.2.0
+
+The mixer first asks the replica that has done most of step 3 during the recording. A new chunk that no replica has intact is listed as lost, but only after 5 s, when no slow replica can still save it. While a read of it fails with an I/O error, or a store outside the group, which can be a former replica, is silent, the seal waits, for up to `lost_timeout_s`.
+An idle open take that no room record lists is sealed by the stores themselves ([etcd is lost](../docs/runbooks/etcd-lost.md)).
+A seal that finds a proposal from an earlier key publishes that first, because it may have won before etcd lost its data.
+Proposals are ordered by seal id, and a seal raises its key's id if a replica has a higher one.
+
+Revisions count up from 1. An earlier version can have left a **revision floor**, a Unix time in seconds, on the stores' disks. New revisions
+of recovered takes, and of takes that started before that time or were last sealed under a lower floor, are then numbered from the floor.
+
+A seal discards nothing. A replica accepts and keeps a chunk that comes later, from a mixer, an upload or a returning
+replica, and seals again after 2 to 7 s. That makes a new revision, unless the chunk only repeats known positions, which keep
+their frames. A revision has all of the previous one's chunks, and waits if it cannot read one.
+
+While a take is open, its primary saves each changed participant and each new segment as a small blob. If no mixer seals
+the take, the stores rebuild its timeline and capture windows from those. They also do so if a former primary seals it with a timeline that those blobs continue.
+
+- Start a store to add it, and drain one to remove it. A new store gets groups once half of the others have reached it.
+  A drain of a running store lasts through a restart, and ends when the store starts with another disk.
+- No group moves to a store with under 256 MiB free, or under 1 GiB if the move only balances racks or load. A full or
+  draining store delays no move, and is replaced first in the groups whose takes it lacks. A group with two full replicas moves one.
+- A store is **absent** once it has written no report to etcd, or most stores have not reached it, for `absent_timeout_s`. It reports only while its disk syncs.
+  After `lost_timeout_s` without a report it is **lost**, and leaves the map once no group needs it. Only one replica of a group can be lost.
+- Groups move off an absent store at once. If that puts two replicas into one rack, one moves back as soon as the store returns and the other two are complete. Other moves change one replica of at most 64 groups at a time.
+- While most stores' disks are stalled, a store that keeps its etcd lease does not become absent.
+- A move raises the group's version number, its epoch, and stores refuse writes of another epoch. Until all three replicas
+  have caught up, a quorum is needed among the former replicas too, and the new replica's acknowledgements count
+  only once it has copied the take states.
+- A former replica deletes a take only after all three current ones have verified the checksums of their copies.

@@ -62,3 +62,20 @@ A long outage still makes the other zones copy a third of all data.
 
 Measured, one run each, on two shared CPUs. With 9 mixers of 20 seats and 6 stores, every check passed: the longest gap was 95 ms, all 193,031 frames were saved, no download failed, and
 one of 50 rooms was refused, 80 ms after the first loss. A room that lost all three mixers had a gap of 880 ms.
+
+## The reserve in detail in 0.2.0
+
+While its peers together are above their capacity, as after a restart, a mixer keeps that many seats for their rooms.
+While any mixer is above its capacity, coordinators also refuse a room that the cluster as a whole has no seats for.
+A thread holds standby roles for at least three times its seat limit. A room whose only other peer is full lists one standby.
+
+**After the loss that the reserve covers, every mixer is within its seat limit.** A mixer's standbys come from its peers: its 12 neighbours on a ring that alternates between racks,
+without those in its own rack, unless all others are draining. If a large rack leaves it fewer than two, it also pairs with distant mixers.
+
+A mixer's share is its seat limit divided by the sum of its peers' limits, and it may name a peer as first standby for that share of the peer's capacity.
+A thread's capacity is its seat limit divided by one plus the K largest shares of its peers; with P equal peers, P / (P + K) of the limit.
+A thread above its capacity spreads its first standbys in proportion to the peers' free seats instead.
+
+**The loss of a rack spends the reserve for it.** The survivors then keep that of `two_mixers`, so three large racks keep 71% of their capacity, and admit rooms again once etcd has a leader.
+A rack is lost while none of its peers answers, or over half of its mixers are dead. Drained and retired mixers are not dead, and a mixer knows only of the deaths since its start.
+A rack of one mixer, or of under half the size of the largest, never counts as lost.

@@ -1,5 +1,5 @@
 // One room on three mixers: ownership, the order of commands and their announcement, as in
-// docs/failover.md and src/mixer/commands/room_log.cpp. scripts/check-models runs the cases below.
+// docs/commands.md and src/mixer/commands/room_log.cpp. scripts/check-models runs the cases below.
 //
 // Any step can be delayed without limit, which covers every pause. TAKEOVER_COUNT standbys take the
 // room from a live primary. A loss is that of a request, a reply or the outcome of a commit. In a

@@ -1,5 +1,5 @@
 // Times every API call, CLI command and console page on a real cluster, for three input sizes, and
-// measures admission and saves while takes are downloaded. docs/api-timings.md has the results.
+// measures admission and saves while takes are downloaded. docs/scale.md has the command.
 
 #include <fmt/core.h>
 

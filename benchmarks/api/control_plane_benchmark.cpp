@@ -1,5 +1,5 @@
 // Drives real etcd, coordinators, mixers and stores with the API calls and settlements of many
-// rooms, and no audio. See docs/coordinator.md.
+// rooms, and no audio. See docs/scale.md.
 
 #include <fmt/core.h>
 

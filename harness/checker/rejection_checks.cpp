@@ -11,7 +11,7 @@ namespace {
 
 using history::CommandRecord;
 
-// The lowest limits of docs/failover.md.
+// The lowest limits of docs/api.md.
 constexpr double kCommandBurstSize = 10;
 constexpr double kCommandsPerSecond = 2;
 constexpr ptrdiff_t kMaxUnfinishedTakes = 8;

@@ -83,6 +83,6 @@ waits 5 s, so that a long queue can be measured at all. Any quick answer ends th
 | Takes that finished during it | 5 | 480 |
 
 The real case is `control_plane_benchmark DIR 4000 --mixers 4 0.1:20 1:10:kill-etcd-follower 1:60:stop=4000 1:20`, with the leader stopped for 300 ms of every 310. Its two changes were not measured apart.
-With a member down and a healthy leader, 10,000 rooms stop in time if the mixers have the CPU time ([the manual](../../docs/coordinator.md#control-plane)).
+With a member down and a healthy leader, 10,000 rooms stop in time if the mixers have the CPU time ([the manual](../../docs/scale.md)).
 
 **A mistake.** An election's slow probe started the mode too, which delayed the abort of lost writes: seed 21 had a command p99 of 1.4 s. The probe that follows an election now keeps its usual delay, and ends the mode.

@@ -9,7 +9,7 @@
 namespace cuckoo::mixer {
 
 /// Lets an event end a capture only after two of the room's stores have synced its fences, and
-/// lifts the fences that no event uses. See docs/failover.md and models/save_fence.pml.
+/// lifts the fences that no event uses. See docs/commands.md and models/save_fence.pml.
 class FenceKeeper : public std::enable_shared_from_this<FenceKeeper> {
  public:
   struct Request {

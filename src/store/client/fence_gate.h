@@ -15,7 +15,7 @@ namespace cuckoo::store {
 
 /// Passes a chunk to the replicator only after a read of its take's capture fences that began once
 /// the chunk was closed. So no store gets a frame that reached this mixer after the commit of a
-/// mute that it lacked. See docs/failover.md and models/save_fence.pml.
+/// mute that it lacked. See docs/commands.md and models/save_fence.pml.
 ///
 /// A member's frames whose claim is below that member's fence are held until the CaptureAuthority
 /// has the fence's number, and are then filtered by its permit. The others go on at once.

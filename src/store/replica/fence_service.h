@@ -5,7 +5,7 @@
 
 namespace cuckoo::store {
 
-/// Writes and reads the capture fences in take states. See docs/failover.md.
+/// Writes and reads the capture fences in take states. See docs/commands.md.
 class FenceService {
  public:
   /// `cache` must be the replica's ChunkStore.
