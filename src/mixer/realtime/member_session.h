@@ -40,6 +40,19 @@ struct MemberSession {
     protocol::CaptureClaim claim;
   };
   struct Relay {
+    /// On the primary: whether the member's mixes are to go through the standby too.
+    [[nodiscard]] bool is_direct_path_cut() const {
+      // A slow or lossy link also raises alarms, and relayed mixes would double its downlink.
+      constexpr uint32_t kMinCutPacketCount = 3;
+      return cut_packet_count >= kMinCutPacketCount;
+    }
+    /// On a standby: whether the primary's mixes pass through it.
+    [[nodiscard]] bool is_carrying_mixes(Time now) const {
+      // Outlasts the interval of the mixes on the slowest downlink.
+      constexpr Duration kRelayedMixTimeout = 3 * kFrameDuration;
+      return last_time > now - kRelayedMixTimeout;
+    }
+
     /// When a relayed packet last arrived.
     Time last_time = Time::min();
     /// On the primary, the consecutive such packets that showed the direct path to be cut.

@@ -1,148 +1,127 @@
-// MixRoom's state as the control thread and peers set and read it.
 #include "mixer/realtime/mix_room.h"
+
+#include "mixer/realtime/downlink.h"
 
 namespace cuckoo::mixer {
 
 MixRoom::MixRoom(ThreadContext& context, RoomId room_id, Time clock_origin,
                  const song_clock::DeadlineController& deadline_controller)
-    : context_(context),
-      room_id_(room_id),
-      ownership_(context, room_id, clock_origin),
-      deadline_(deadline_controller.get_deadline()),
-      deadline_controller_(deadline_controller) {}
+    : deadline_controller_(deadline_controller),
+      room_(context, room_id, clock_origin, table_, deadline_controller_) {}
 
 void MixRoom::swap_view(Time now, std::shared_ptr<const RoomView>& view,
                         RetiredSessions& retired_sessions) {
   for (const RoomView::Mixer& mixer : view->mixers)
-    context_.peers.acquire_peer(now, mixer.id, mixer.address);
-  for (const RoomView::Mixer& mixer : view_->mixers) context_.peers.release_peer(mixer.id);
-  view_.swap(view);
+    room_.thread.peers.acquire_peer(now, mixer.id, mixer.address);
+  for (const RoomView::Mixer& mixer : room_.get_view().mixers)
+    room_.thread.peers.release_peer(mixer.id);
+  room_.announced.swap_view(view);
   for (size_t index = 0; index < kMaxSeats; ++index) {
-    if (view->seats[index].join_sequence == view_->seats[index].join_sequence) continue;
+    if (view->seats[index].join_sequence == room_.get_view().seats[index].join_sequence) continue;
     // The client stops capturing when it gets the event that ends its seat.
-    if (protocol::DownlinkPacket packet; seats_[index].session && view_->sequence > view->sequence)
-      send_downlink(now, *seats_[index].session, packet);
-    if (view->seats[index].member_id == view_->seats[index].member_id) {
+    if (protocol::DownlinkPacket packet;
+        table_.seats[index].session && room_.get_view().sequence > view->sequence)
+      send_downlink(room_, now, *table_.seats[index].session, packet);
+    if (view->seats[index].member_id == room_.get_view().seats[index].member_id) {
       // A relaunch. The frames that the previous run has sent are still mixed.
-      if (seats_[index].session) seats_[index].session->is_revoked = true;
-      seats_[index].settled_sequence = 0;
+      if (table_.seats[index].session) table_.seats[index].session->is_revoked = true;
+      table_.seats[index].settled_sequence = 0;
       continue;
     }
     swap_session(index, retired_sessions[index]);
-    close_channel(seats_[index]);
-    seats_[index] = {};
-    evidence_[index] = {};
-    deadline_controller_.reset_seat(index);
+    table_.seats[index].channel.close(room_.thread);
+    table_.seats[index] = {};
+    table_.evidence[index] = {};
+    room_.schedule.reset_delays(index);
   }
-  copy_view_seats();
-  find_awaited_seats();
-  ownership_.record_claim(now, *view_);
-  // Until a member has new events, a failure of this mixer can make their announcement late.
-  if (ownership_.is_primary() && view_->sequence > view->sequence) send_status(now);
-}
-
-void MixRoom::copy_view_seats() {
-  occupied_seats_ = singer_seats_ = audible_seats_ = {};
   for (size_t index = 0; index < kMaxSeats; ++index) {
-    const RoomView::Seat& member = view_->seats[index];
-    if (member.member_id != 0) occupied_seats_.insert(index);
-    if (member.may_sing) singer_seats_.insert(index);
-    if (member.may_sing && !member.is_muted) audible_seats_.insert(index);
-    seats_[index].gain = member.gain;
-    if (seats_[index].session) seats_[index].session->allowed_frames = {};
+    RoomSeat& seat = table_.seats[index];
+    seat.channel.set_gain(room_.get_view().seats[index].gain);
+    if (seat.session) seat.session->allowed_frames = {};
   }
+  room_.schedule.find_awaited_seats();
+  room_.ownership.record_claim(now, room_.get_view());
+  // Until a member has new events, a failure of this mixer can make their announcement late.
+  if (room_.ownership.is_primary() && room_.get_view().sequence > view->sequence)
+    send_status(room_, now);
 }
 
 void MixRoom::swap_session(size_t seat_index, std::shared_ptr<MemberSession>& session) {
   if (session) {
     session->room = this;
     session->seat_index = seat_index;
-    if (const auto& previous = seats_[seat_index].session) {
+    if (const auto& previous = table_.seats[seat_index].session) {
       session->live_frames = previous->live_frames;
       session->newest_tick = previous->newest_tick;
       session->is_capturing = previous->is_capturing;
       session->save_limit = previous->save_limit;
     }
   }
-  seats_[seat_index].session.swap(session);
+  table_.seats[seat_index].session.swap(session);
   if (!session) return;
   session->room = nullptr;
-  orphaned_frame_count_ += session->save_window.get_pending_count();
-}
-
-void MixRoom::close_channel(Seat& seat) {
-  if (!seat.channel) return;
-  context_.engine->close_channel(*seat.channel);
-  context_.overload.record_closed_channel(seat.channel_seat_count);
-  context_.off_profile_budget.release_sender(seat.off_profile_sender);
-  seat.channel.reset();
+  room_.saver.abandon_session(*session);
 }
 
 void MixRoom::set_health(Time now, protocol::Health as_primary, protocol::Health as_standby) {
-  health_as_primary_ = as_primary;
-  is_health_expired_ = false;
-  const bool has_members = std::ranges::any_of(evidence_, [now](const ClientEvidence& client) {
-    return client.last_heard > now - kConnectionTimeout;
-  });
-  if (ownership_.is_primary()) ownership_.set_primary_health(as_primary.get_rank(), has_members);
-  if (std::exchange(health_as_standby_, as_standby).get_rank() >= as_standby.get_rank() ||
-      ownership_.is_primary())
-    return;
+  const bool has_standby_rank_risen = room_.health.set_health(as_primary, as_standby);
+  const bool has_members = std::ranges::any_of(
+      table_.evidence,
+      [now](const ClientEvidence& client) { return client.last_heard > now - kConnectionTimeout; });
+  if (room_.ownership.is_primary())
+    room_.ownership.set_primary_health(as_primary.get_rank(), has_members);
   // A handover would otherwise wait for the members' next keepalives.
-  send_status(now);
-}
-
-void MixRoom::send_status(Time now) {
-  for (const Seat& seat : seats_) {
-    protocol::DownlinkPacket packet;
-    if (seat.session) send_downlink(now, *seat.session, packet);
-  }
+  if (has_standby_rank_risen && !room_.ownership.is_primary()) send_status(room_, now);
 }
 
 RoomSnapshot MixRoom::take_snapshot(Time now) const {
-  RoomSnapshot snapshot{ownership_.get_epoch(), ownership_.to_local_time(RoomTime()), deadline_,
-                        ownership_.get_beacon_silence(now), ownership_.get_empty_room_health()};
-  for (const size_t index : occupied_seats_) {
+  RoomSnapshot snapshot{room_.ownership.get_epoch(), room_.ownership.to_local_time(RoomTime()),
+                        room_.schedule.get_deadline(), room_.ownership.get_beacon_silence(now),
+                        room_.ownership.get_empty_room_health()};
+  for (const size_t index : room_.announced.get_occupied_seats()) {
     RoomSnapshot::Seat& result = snapshot.seats[index];
-    result.join_sequence = view_->seats[index].join_sequence;
-    const Seat& seat = seats_[index];
-    if (!seat.session || !evidence_[index].last_heard) continue;
-    result.silence = now - *evidence_[index].last_heard;
+    result.join_sequence = room_.get_view().seats[index].join_sequence;
+    const RoomSeat& seat = table_.seats[index];
+    if (!seat.session || !table_.evidence[index].last_heard) continue;
+    result.silence = now - *table_.evidence[index].last_heard;
     result.settled_sequence = seat.settled_sequence;
     if (seat.session->is_saving(now)) result.saving_take_number = seat.session->saving_take_number;
     result.is_congested = seat.session->is_best_effort;
-    result.uplink_delay = deadline_controller_.get_suggested_lead(index);
+    result.uplink_delay = room_.schedule.get_suggested_lead(index);
     result.report = seat.report;
-    result.statistics = seat.statistics;
+    result.statistics = seat.channel.get_statistics();
   }
-  for (size_t index = 0; index < view_->mixers.size(); ++index) {
-    const uint32_t mixer_id = view_->mixers[index].id;
-    if (context_.peers.is_lost(now, mixer_id)) snapshot.lost_mixer_ids.at(index) = mixer_id;
+  for (size_t index = 0; index < room_.get_view().mixers.size(); ++index) {
+    const uint32_t mixer_id = room_.get_view().mixers[index].id;
+    if (room_.thread.peers.is_lost(now, mixer_id)) snapshot.lost_mixer_ids.at(index) = mixer_id;
   }
-  snapshot.statistics_take_number = statistics_take_number_;
-  snapshot.sequence = view_->sequence;
-  snapshot.is_health_expired = is_health_expired_;
-  snapshot.primary_health = ownership_.get_primary_health();
+  snapshot.statistics_take_number = tick_mixer_.get_statistics_take_number();
+  snapshot.sequence = room_.get_view().sequence;
+  snapshot.is_health_expired = room_.health.is_expired();
+  snapshot.primary_health = room_.ownership.get_primary_health();
   return snapshot;
 }
 
+bool MixRoom::needs_relay_session(size_t seat_index, uint32_t join_sequence) const {
+  return room_.get_view().seats[seat_index].join_sequence == join_sequence &&
+         !table_.seats[seat_index].has_session();
+}
+
 void MixRoom::receive_beacon(Time arrival_time, const RoomBeacon& beacon) {
-  if (ownership_.follow_beacon(arrival_time, beacon, *view_) && !is_mixing_) {
-    deadline_ = beacon.deadline;
-    has_inherited_deadline_ = true;
-  }
+  if (room_.ownership.follow_beacon(arrival_time, beacon, room_.get_view()))
+    room_.schedule.inherit_deadline(beacon.deadline);
 }
 
 void MixRoom::queue_beacons(Time now, bool is_periodic) {
-  if (context_.is_control_thread_hung) {
+  if (room_.thread.is_control_thread_hung) {
     set_health(now,
-               {.is_draining = health_as_primary_.is_draining,
+               {.is_draining = room_.health.get_primary_health().is_draining,
                 .has_lost_etcd = true,
                 .has_lost_stores = true},
                {.is_draining = true});
-    is_health_expired_ = true;
+    room_.health.mark_expired();
   }
-  ownership_.queue_beacons(now, *view_, deadline_, is_periodic);
+  room_.ownership.queue_beacons(now, room_.get_view(), room_.schedule.get_deadline(), is_periodic);
 }
 
 }  // namespace cuckoo::mixer

@@ -13,6 +13,7 @@ constexpr uint32_t kMaxEpochStep = 8;
 constexpr Duration kUnclaimedMixTimeout = 250ms;
 /// Outlasts one lost periodic beacon.
 constexpr Duration kBeaconLifetime = 600ms;
+constexpr Duration kStandbyEvaluationInterval = 5ms;
 
 bool has_mixer(const RoomView& view, uint32_t mixer_id) {
   return std::ranges::find(view.mixers, mixer_id, &RoomView::Mixer::id) != view.mixers.end();
@@ -164,6 +165,13 @@ bool RoomOwnership::awaits_sessions(Time now, const RoomView& view,
       return true;
   }
   return false;
+}
+
+void RoomOwnership::run_due_evaluation(Time now, bool is_tick_due, const RoomView& view,
+                                       std::span<const ClientEvidence> clients) {
+  if (!is_tick_due && now < next_evaluation_time_) return;
+  const bool continues = !is_primary() && evaluate_standby(now, is_tick_due, view, clients);
+  next_evaluation_time_ = continues ? now + kStandbyEvaluationInterval : Time::max();
 }
 
 bool RoomOwnership::evaluate_standby(Time now, bool is_tick_due, const RoomView& view,

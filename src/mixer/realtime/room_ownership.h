@@ -12,6 +12,7 @@ class RoomOwnership {
   RoomOwnership(ThreadContext& context, RoomId room_id, Time clock_origin)
       : context_(context), room_id_(room_id), clock_origin_(clock_origin) {}
 
+  [[nodiscard]] RoomId get_room_id() const { return room_id_; }
   [[nodiscard]] protocol::Epoch get_epoch() const { return epoch_; }
   [[nodiscard]] bool is_primary() const {
     return protocol::get_primary_id(epoch_) == context_.own_id;
@@ -23,6 +24,10 @@ class RoomOwnership {
   /// True for a standby that sends mixes, to all members or to those who stream to it.
   [[nodiscard]] bool is_backing_up_all() const { return is_backing_up() && serves_all_members_; }
   [[nodiscard]] bool is_backing_up() const { return action_ == StandbyAction::kBackUp; }
+  /// True if this mixer sends mixes to `client`.
+  [[nodiscard]] bool is_serving(Time now, const ClientEvidence& client) const {
+    return is_primary() || is_backing_up_all() || (is_backing_up() && client.is_streaming_at(now));
+  }
 
   [[nodiscard]] RoomTime to_room_time(Time time) const { return RoomTime(time - clock_origin_); }
   [[nodiscard]] Time to_local_time(RoomTime time) const {
@@ -76,14 +81,23 @@ class RoomOwnership {
   /// Called by the primary every tick.
   void update_member_reachability(Time now, std::span<const ClientEvidence> clients);
 
-  /// Runs a standby's rules. Returns true if they must run again soon.
-  bool evaluate_standby(Time now, bool is_tick_due, const RoomView& view,
-                        std::span<const ClientEvidence> clients);
+  /// A client streams to this standby.
+  void start_evaluations(Time now) {
+    if (!is_evaluating()) next_evaluation_time_ = now;
+  }
+  [[nodiscard]] bool is_evaluating() const { return next_evaluation_time_ != Time::max(); }
+  [[nodiscard]] Time get_next_evaluation_time() const { return next_evaluation_time_; }
+  /// Requires is_evaluating(). Runs a standby's rules, if they are due or `is_tick_due`.
+  void run_due_evaluation(Time now, bool is_tick_due, const RoomView& view,
+                          std::span<const ClientEvidence> clients);
 
   /// Queues a beacon for each standby if its state has changed, or if `is_periodic`.
   void queue_beacons(Time now, const RoomView& view, Duration deadline, bool is_periodic);
 
  private:
+  /// Runs a standby's rules. Returns true if they must run again soon.
+  bool evaluate_standby(Time now, bool is_tick_due, const RoomView& view,
+                        std::span<const ClientEvidence> clients);
   /// True while this mixer is new to the room, and an earlier member has not reached it yet.
   [[nodiscard]] bool awaits_sessions(Time now, const RoomView& view,
                                      std::span<const ClientEvidence> clients) const;
@@ -115,6 +129,7 @@ class RoomOwnership {
   Time command_timeout_time_ = Time::min();
   /// When the rules last asked for a backup.
   Time backup_request_time_;
+  Time next_evaluation_time_ = Time::max();
 };
 
 }  // namespace cuckoo::mixer

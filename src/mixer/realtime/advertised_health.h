@@ -1,0 +1,37 @@
+#pragma once
+
+#include "mixer/realtime/overload_detector.h"
+#include "protocol/media_packets.h"
+
+namespace cuckoo::mixer {
+
+/// The health that a mixer advertises to one room's members, in each of its two roles.
+class AdvertisedHealth {
+ public:
+  /// Returns true if the rank of the health as a standby has risen.
+  bool set_health(protocol::Health as_primary, protocol::Health as_standby) {
+    as_primary_ = as_primary;
+    is_expired_ = false;
+    return std::exchange(as_standby_, as_standby).get_rank() < as_standby.get_rank();
+  }
+  /// The health was last set on behalf of a hung control thread.
+  void mark_expired() { is_expired_ = true; }
+
+  [[nodiscard]] bool is_expired() const { return is_expired_; }
+  /// Without an overload of the thread.
+  [[nodiscard]] protocol::Health get_primary_health() const { return as_primary_; }
+  [[nodiscard]] protocol::Health get_health(const OverloadDetector& overload, bool is_primary,
+                                            bool is_mixing) const {
+    protocol::Health health = is_primary ? as_primary_ : as_standby_;
+    health.is_overloaded =
+        is_primary ? overload.was_just_overloaded() : overload.is_saturated(is_mixing);
+    return health;
+  }
+
+ private:
+  protocol::Health as_primary_;
+  protocol::Health as_standby_{.is_draining = true};
+  bool is_expired_ = false;
+};
+
+}  // namespace cuckoo::mixer
