@@ -1,0 +1,44 @@
+#pragma once
+
+#include "client/session/room_follower.h"
+
+namespace cuckoo::session {
+
+/// True for the errors after which the same request to a coordinator can succeed.
+inline bool is_transient(const Error& error) {
+  return error.code == ErrorCode::kUnavailable || error.code == ErrorCode::kUnknownOutcome;
+}
+
+/// Decides when a session asks a coordinator for its room, how often, and for how long.
+class JoinPolicy {
+ public:
+  /// Without a primary, or behind on events, for this long, the session asks a coordinator.
+  static constexpr Duration kRejoinTimeout = 1s;
+
+  /// The references must outlive it.
+  JoinPolicy(const Scheduler& scheduler, const ControlChannel& control_channel,
+             const RoomFollower& room, const MediaChannel& media)
+      : scheduler_(scheduler), control_channel_(control_channel), room_(room), media_(media) {}
+
+  /// Requires that the member has joined.
+  [[nodiscard]] bool needs_rejoin() const;
+  [[nodiscard]] Duration get_first_backoff() const;
+  [[nodiscard]] Duration get_next_backoff(Duration backoff, bool has_sent_leave) const;
+  [[nodiscard]] bool should_retry_join(const Error& error) const;
+  [[nodiscard]] Duration get_primary_silence() const {
+    return scheduler_.now() - media_.get_last_acknowledged();
+  }
+
+ private:
+  [[nodiscard]] bool hears_no_mixer() const;
+  [[nodiscard]] bool has_lost_room() const;
+  [[nodiscard]] Duration get_max_backoff(bool has_sent_leave) const;
+
+  const Scheduler& scheduler_;
+  const ControlChannel& control_channel_;
+  const RoomFollower& room_;
+  const MediaChannel& media_;
+  const Time creation_time_ = scheduler_.now();
+};
+
+}  // namespace cuckoo::session
