@@ -38,6 +38,14 @@ async function serveDirectory(directory) {
   return server;
 }
 
+/** Opens an invitation's link, and passes the name form and the microphone check. */
+export async function joinOnRoomPage(page, url, name) {
+  await page.goto(url);
+  await page.getByLabel("Your name").fill(name);
+  await page.getByRole("button", { name: "Continue" }).click();
+  await page.getByRole("button", { name: "Join the room" }).click();
+}
+
 /** One tab of tests/browser/page.js. */
 class Tab {
   constructor(page) {

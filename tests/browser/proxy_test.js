@@ -6,7 +6,7 @@ import { test } from "node:test";
 
 import { signIn } from "../system/browser.js";
 import { runProgram, waitUntil } from "../system/cluster.js";
-import { BrowserFixture } from "./fixture.js";
+import { BrowserFixture, joinOnRoomPage } from "./fixture.js";
 
 /** The test has its own network namespace. */
 const BASE_URL = "https://localhost/karaoke";
@@ -53,10 +53,7 @@ test("pages and the package work behind a path prefix", async (t) => {
 
   const { links } = await cluster.queryJson("room", "invite", roomId, `--origin=${BASE_URL}/`);
   const roomPage = await profile.newPage();
-  await roomPage.goto(links[0].url);
-  await roomPage.getByLabel("Your name").fill("Ana");
-  await roomPage.getByRole("button", { name: "Continue" }).click();
-  await roomPage.getByRole("button", { name: "Join the room" }).click();
+  await joinOnRoomPage(roomPage, links[0].url, "Ana");
   await waitUntil(
     async () => (await roomPage.getByLabel("Guest link").inputValue()) === links[1].url,
   );

@@ -2,7 +2,7 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 
 import { waitUntil } from "../system/cluster.js";
-import { BrowserFixture } from "./fixture.js";
+import { BrowserFixture, joinOnRoomPage } from "./fixture.js";
 
 const TONE_HZ = 750;
 
@@ -28,6 +28,16 @@ function listSpoolFiles(tab) {
         : (await Promise.all((await Array.fromAsync(handle.values())).map(listFiles))).flat();
     return listFiles(await navigator.storage.getDirectory());
   });
+}
+
+/** Runs in a page, and keeps the newest status of any of its spools in `window.spool`. */
+function exposeSpoolStatus() {
+  window.Worker = class extends Worker {
+    constructor(url, options) {
+      super(url, options);
+      this.addEventListener("message", ({ data }) => (window.spool = data.spool ?? window.spool));
+    }
+  };
 }
 
 test("a tab that is closed in mid-song and opened again gives a complete take", async (t) => {
@@ -91,4 +101,45 @@ test("an orderly leave empties the spool", async (t) => {
   assert.notDeepEqual(await listSpoolFiles(tab), []);
   await tab.evaluate((app) => app.leaveRoom());
   assert.deepEqual(await listSpoolFiles(tab), []);
+});
+
+test("the room page uploads what a reload left, however long uploads fail", async (t) => {
+  const fixture = await BrowserFixture.start(t);
+  const { cluster, roomId } = fixture;
+  const { links } = await cluster.queryJson("room", "invite", roomId);
+  const profile = await fixture.createProfile();
+  profile.setDefaultTimeout(60_000);
+  const page = await profile.newPage();
+  await page.addInitScript(exposeSpoolStatus);
+  await joinOnRoomPage(page, links[0].url, "Ana");
+  await waitUntil(async () => (await fixture.getRoom()).members[0]?.is_connected);
+
+  let canUpload = false;
+  await profile.route("**/v1/member/uploads", (route) =>
+    canUpload ? route.continue() : route.abort(),
+  );
+  await cluster.runCommand("room", "play", roomId);
+  await waitUntil(() => page.evaluate(() => window.spool.savedFrameCount > 0));
+  await fixture.setPacketLoss({ udp: 100, tcp: 100 });
+  const { take_id: takeId } = await fixture.getRoom();
+  await waitUntil(() => page.evaluate(() => window.spool.unsavedFrameCount >= 50));
+  const capturedCount = await page.evaluate(
+    () => window.spool.savedFrameCount + window.spool.unsavedFrameCount,
+  );
+  await page.reload();
+  await page.waitForEvent("requestfailed");
+  await cluster.runCommand("room", "stop", roomId);
+
+  // The upload reads the page's clock at each status, and finds that an hour has passed.
+  await page.evaluate(() => {
+    const laterMs = performance.now() + 3_600_000;
+    return new Promise((resolve) => {
+      performance.now = () => {
+        resolve();
+        return laterMs;
+      };
+    });
+  });
+  canUpload = true;
+  await fixture.waitForTake(takeId, ({ stems }) => stems[0].frame_count >= capturedCount);
 });

@@ -143,7 +143,10 @@ async function submitName(clientPackage, visit) {
 async function startPage() {
   const pendingPackage = loadClientPackage();
   // Also with a link that no longer works. This compiles the WebAssembly module before the join.
-  pendingPackage.then(({ uploadSpool }) => uploadSpool({ coordinators })).catch(console.warn);
+  // A client cannot take over the files that this upload has locked, and a guest may never return.
+  pendingPackage
+    .then(({ uploadSpool }) => uploadSpool({ coordinators, timeoutMs: Infinity }))
+    .catch(console.warn);
   const visit = await openInvitation();
   const clientPackage = await pendingPackage;
   setText("#role-description", ROLE_DESCRIPTIONS[visit.role]);
