@@ -2,12 +2,13 @@
 
 import time
 
-STEP_S = 3600  # That of programs/clock_step.c.
+STEP_S = 3600
 TOLERANCE_S = 600
 
 
 def test_take_is_dated_by_the_clock_after_a_step(sandbox, new_cluster):
-    library = sandbox.compile_program("clock_step.c", "-shared", "-fPIC", links_libcuckoo=False)
+    library = sandbox.compile_program("clock_step.c", "-shared", "-fPIC", f"-DSTEP_S={STEP_S}",
+                                      links_libcuckoo=False)
     step_path = sandbox.directory / "clock-step"
     # etcd is written in Go, and ignores the library.
     sandbox.environment |= {"LD_PRELOAD": str(library), "CLOCK_STEP_FILE": str(step_path)}

@@ -104,7 +104,8 @@ class Room:
 
         def has_passed():
             state = self.get_state()
-            return state.get("take_id") != self.take_id or state["frame_index"] >= frame_index
+            position = state.get("frame_index", -1)  # Absent while the room is unreachable.
+            return state.get("take_id") != self.take_id or position >= frame_index
 
         wait_until(has_passed, f"song position {frame_index}")
 
@@ -177,7 +178,10 @@ class UploadingSinger:
     def upload_frames(self, frame_count):
         """Saves the next frame_count frames, once the song has passed them."""
         self.room.wait_for_position(self.frame_count + frame_count)
-        payloads = make_payloads(frame_count)
+        self.upload_payloads(make_payloads(frame_count))
+
+    def upload_payloads(self, payloads):
+        """Saves payloads as the next frames, whose positions the song must have passed."""
         self._send_upload(encode_upload(self.room.take_number, self.frame_count, payloads))
         for payload in payloads:
             seed = self.room.take_number << 32 | self.frame_count
