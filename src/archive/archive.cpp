@@ -146,8 +146,8 @@ class LayeredClient final : public ArchivingClient {
     const auto check_archive = [this, take_id](pb::TakeState state) -> Future<Status> {
       const Result<TakeListing> listing = co_await archived_takes_.list_take(state);
       if (!listing) co_return listing.error();
-      const bool is_known = listing->is_deleted || !listing->revisions.empty();
-      if (!is_known) co_return store::make_no_take_error(take_id);
+      // A cluster that was lost during a take's first copy has left audio without a revision.
+      if (listing->files.empty()) co_return store::make_no_take_error(take_id);
       if (!store::is_moved(state)) co_return Status();
       // The stores can have late chunks.
       state.clear_archive();

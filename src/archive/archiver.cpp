@@ -218,9 +218,9 @@ Future<Status> Archiver::delete_expired_takes() {
     const TakeId take_id = entry.get_take_id();
     const Result<pb::Manifest> manifest = co_await client_.get_manifest(take_id);
     if (manifest.has_error(ErrorCode::kNotFound)) {
-      // An interrupted copy or purge has left the entry.
-      const Result<bool> is_deleted = co_await client_.is_take_deleted(take_id);
-      if (!is_deleted || !*is_deleted) co_return Status();
+      // An interrupted copy or purge has left the entry, and perhaps audio.
+      const Status status = co_await client_.delete_take(take_id);
+      if (!status) co_return status.has_error(ErrorCode::kNotFound) ? Status() : status;
       co_return co_await bucket_.delete_object(make_index_key(entry));
     }
     if (!manifest) co_return manifest.error();

@@ -259,6 +259,39 @@ TEST(ArchiveErasure, CountsEachTakeOnceWhereverItIs) {
       cluster.wait_for(cluster.get_client().list_user_takes("user-1", "", 9))->manifests.size(), 3);
 }
 
+/// Returns a bucket's objects after the loss of its cluster during the first copy of `take_id`.
+std::map<std::string, std::string> make_interrupted_copy(TakeId take_id) {
+  ArchiveCluster cluster;
+  cluster.record_take(20, true, take_id);
+  cluster.start_coordinators();
+  EXPECT_TRUE(cluster.wait_until_moved({take_id}));
+  EXPECT_EQ(std::erase_if(cluster.bucket.objects,
+                          [](const auto& object) {
+                            return object.first.ends_with("/revision-0000000001.json");
+                          }),
+            1);
+  return cluster.bucket.objects;
+}
+
+TEST(ArchiveRestore, ADeletionRemovesTheAudioOfAnInterruptedCopy) {
+  const TakeId take_id{0xa1, 1};
+  ArchiveCluster cluster(1, {}, make_interrupted_copy(take_id));
+  ASSERT_THAT(cluster.find_objects("member-"), testing::Not(testing::IsEmpty()));
+  EXPECT_TRUE(cluster.wait_for(cluster.get_client().delete_take(take_id)));
+  EXPECT_THAT(cluster.find_objects("member-"), testing::IsEmpty());
+}
+
+TEST(ArchiveRetention, RemovesTheAudioOfAnInterruptedCopy) {
+  ArchiveCluster cluster(1, {.retention = 24h}, make_interrupted_copy({0xa1, 1}));
+  cluster.start_coordinators();
+  cluster.run_for(70s);
+  ASSERT_THAT(cluster.find_objects("member-"), testing::Not(testing::IsEmpty()));
+  cluster.advance_store_clocks(48h);
+  cluster.run_for(70s);
+  EXPECT_THAT(cluster.find_objects("member-"), testing::IsEmpty());
+  EXPECT_THAT(cluster.find_objects("archive/times/"), testing::IsEmpty());
+}
+
 TEST(ArchiveRetention, DeletesMovedTakesOnceTwoStoresAgree) {
   ArchiveCluster cluster(1, {.retention = 24h});
   const TakeId take_id = cluster.record_take();

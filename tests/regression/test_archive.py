@@ -12,10 +12,11 @@ from pathlib import Path
 
 import pytest
 
-from support.api import UploadingSinger, count_frames
+from support.api import UploadingSinger, count_frames, make_payloads
 from support.cluster import CLIENT_PORT, get_url
 from support.minio import Minio
 from support.polling import wait_until
+from support.sandbox import kill_process_group
 
 FIXTURE_PATH = Path(__file__).parents[1] / "python/fixtures/cluster-3f11dee7.tar.xz"
 STORE_IDS = ["store-0", "store-1", "store-2"]
@@ -143,6 +144,89 @@ def test_move_survives_kills_of_the_coordinator_and_of_the_object_store(new_clus
     assert read_answers(cluster, take_ids) == answers
     replace_cluster(cluster)
     assert read_answers(cluster, take_ids) == answers
+
+
+def start_with_copied_take(cluster, minio):
+    """Returns the singer of a take that is incomplete, and so stays on the stores."""
+    cluster.settings["coordinator"] = minio.get_settings()
+    room = cluster.start().create_room()
+    singer = UploadingSinger(room, "ann")
+    room.start_take()
+    singer.upload_frames(20)
+    room.wait_for_position(60)
+    singer.leave_room()
+    room.send_command("stop")
+    room.wait_for_take()
+    wait_until(lambda: any("/revision-" in key for key in minio.list_keys()), "the copy")
+    return singer
+
+
+def restore_after_outage(cluster, minio):
+    """Whatever the stores could not give the bucket during its outage is lost."""
+    for node_id in cluster.list_nodes("coordinator"):
+        cluster.stop_node(node_id)
+    minio.restart()
+    replace_cluster(cluster)
+
+
+def test_revocation_of_all_links_covers_those_from_before_a_restore(new_cluster, minio):
+    api = new_cluster.api
+    path = f"/v1/takes/{start_with_copied_take(new_cluster, minio).room.take_id}"
+    tokens = [api.call("POST", f"{path}/links", {})["token"]]
+    kill_process_group(minio.process)
+    wait_until(lambda: api.send_request(
+        "POST", f"{path}/revocations", {"revokes_all": True}).status == 504 and api.send_request(
+        "GET", f"{path}/link?token={tokens[0]}").status == 403, "the revocation on the stores")
+    status, link, _ = api.send_request("POST", f"{path}/links", {})
+    assert status in (201, 503)
+    tokens += [link["token"]] if status == 201 else []
+
+    restore_after_outage(new_cluster, minio)
+    api.call("POST", f"{path}/revocations", {"revokes_all": True})
+    for token in tokens:
+        assert api.get_final_response("GET", f"{path}/link?token={token}").status == 403
+    api.call("GET", f"{path}/link?token={api.call('POST', f'{path}/links', {})['token']}")
+
+
+def test_revision_number_that_a_restore_reuses_has_other_etags(new_cluster, minio):
+    singer = start_with_copied_take(new_cluster, minio)
+
+    def download_second_revision():
+        singer.upload_payloads(make_payloads(10))
+        wait_until(lambda: singer.room.wait_for_take()["revision"] == 2, "the second revision")
+        return [new_cluster.api.get_final_response("GET", f"/v1/takes/{singer.room.take_id}/{name}")
+                for name in (f"stems/{singer.grant['member']['id']}", "mix", "rendition")]
+
+    kill_process_group(minio.process)
+    lost_files = download_second_revision()
+    restore_after_outage(new_cluster, minio)
+    for lost_file, file in zip(lost_files, download_second_revision()):
+        assert lost_file.status == file.status == 200 and lost_file.body != file.body
+        assert lost_file.headers["etag"] != file.headers["etag"]
+
+
+def test_retention_deletes_moved_and_copied_takes(sandbox, new_cluster, minio):
+    library = sandbox.compile_program("clock_step.c", "-shared", "-fPIC", "-DSTEP_S=2*86400",
+                                      links_libcuckoo=False)
+    step_path = sandbox.directory / "clock-step"
+    new_cluster.settings["store"] = {"retention_days": 1}
+    new_cluster.wrappers = dict.fromkeys(
+        STORE_IDS, ["env", f"LD_PRELOAD={library}", f"CLOCK_STEP_FILE={step_path}"])
+    take_ids = [start_with_copied_take(new_cluster, minio).room.take_id]
+    singer = UploadingSinger(room := new_cluster.create_room(), "bob")
+    room.start_take()
+    singer.upload_frames(20)
+    singer.declare_frames()
+    singer.leave_room()
+    room.send_command("stop")
+    wait_until(lambda: read_metric(new_cluster, "moved_takes_total") > 0, "the move")
+    assert len(new_cluster.api.call("GET", "/v1/takes")["takes"]) == 2
+
+    step_path.touch()
+    wait_until(lambda: not any("/member-" in key for key in minio.list_keys()), "the purge")
+    for take_id in [*take_ids, room.take_id]:
+        assert new_cluster.api.get_final_response("GET", f"/v1/takes/{take_id}").status == 404
+    assert new_cluster.api.call("GET", "/v1/takes")["takes"] == []
 
 
 def test_takes_stay_on_the_stores_while_the_bucket_is_unusable(new_cluster, minio):

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "coordinator/downloads/kept_file_keys.h"
 #include "coordinator/export/renderer_identity.h"
 #include "coordinator/http/api_views.h"
 
@@ -79,9 +80,8 @@ http::Headers make_audio_headers(const std::string& name, exporting::AudioFormat
 
 /// Returns a hash of everything that the bytes of a rendering depend on.
 std::string get_rendering_key(const api::Take& take, const ApiRequest& request, bool is_stem) {
-  std::string text =
-      fmt::format("{} {} {} {} {} {}", exporting::get_renderer_identity(), take.take_id(),
-                  take.revision(), take.manifest_revision(), is_stem, request.member_id);
+  std::string text = fmt::format("{} {} {} {}", exporting::get_renderer_identity(),
+                                 identify_take_audio(take), is_stem, request.member_id);
   for (const auto& [name, value] : request.query) {
     if (name != "token" && name != "revision" && name != "cache_key")
       text += fmt::format("&{}={}", name, api::percent_encode(value));

@@ -11,7 +11,8 @@ DownloadGuard::DownloadGuard(const Scheduler& scheduler, TakeReader& reader,
       reader_(reader),
       take_id_(request.take_id),
       revision_(request.revision),
-      link_(request.link) {
+      link_(request.link),
+      check_time_(request.arrival_time) {
   for (const api::Stem& stem : take.stems()) {
     if (!member_id || *member_id == stem.member_id()) member_ids_.push_back(stem.member_id());
   }

@@ -11,7 +11,7 @@ class DownloadGuard {
   /// No part of a file is sent longer than this after a read of its take.
   static constexpr Duration kCheckInterval = 5s;
 
-  /// `take` was just read for `request`. The file has the voice of `member_id`, or else all voices.
+  /// `take` was read for `request`. The file has the voice of `member_id`, or else all voices.
   DownloadGuard(const Scheduler& scheduler, TakeReader& reader, const ApiRequest& request,
                 const api::Take& take, std::optional<MemberId> member_id = std::nullopt);
 
@@ -28,7 +28,8 @@ class DownloadGuard {
   uint32_t revision_;
   std::optional<pb::LinkClaims> link_;
   std::vector<MemberId> member_ids_;
-  Time check_time_ = scheduler_.now();
+  /// No later than the start of the last read, which can have stalled.
+  Time check_time_;
 };
 
 }  // namespace cuckoo::coordinator

@@ -75,7 +75,7 @@ Future<Result<std::string>> FileServer::read_next_part(std::shared_ptr<Transfer>
   Result<std::string> part = co_await transfer->file->read_part(
       remaining.begin, std::min(kPartBytes, remaining.end - remaining.begin), transfer->rank++);
   if (!part) co_return part.error();
-  if (transfer->guard.is_check_due()) {
+  while (transfer->guard.is_check_due()) {
     const Status status = co_await transfer->guard.check_access();
     if (!status) co_return status.error();
   }

@@ -14,6 +14,8 @@ inline const std::string kKeptTakesPrefix = "renditions/v1/takes/";
 inline const std::string kKeptUsersPrefix = "renditions/v1/users/";
 inline const std::string kKeptBackingSuffix = "-backing";
 
+/// Returns a text that changes with the take's revision and its erasures.
+std::string identify_take_audio(const api::Take& take);
 /// Changes with the take's revision, its erasures and its saved mix.
 std::string hash_take_state(const TakeSnapshot& snapshot);
 

@@ -49,8 +49,10 @@ exporting::Take RenderQueue::make_take(const api::Take& take, exporting::PassSel
                             revision = take.revision(),
                             take_id = TakeId{description.room_id(), description.number()}](
                                const exporting::FrameRange& range) {
-    return api::extract_packets<exporting::StoredPacket>(parse_frame_page(
-        wait_for_read([=] { return reader->read_frames(take_id, range, revision); })));
+    Result<std::string> page =
+        wait_for_read([=] { return reader->read_frames(take_id, range, revision); });
+    if (!page) page = convert_stem_error(page.error());
+    return api::extract_packets<exporting::StoredPacket>(parse_frame_page(page));
   };
   // A worker does not wait for the answer, and sees it at a later block.
   const auto check_cancelled = [is_abandoned = std::move(is_abandoned), is_closed = is_closed_,

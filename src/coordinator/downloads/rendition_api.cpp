@@ -220,7 +220,7 @@ Detached RenditionApi::finish_and_keep(KeptFileId id, FilePointer file,
   Status status = co_await file->produce_all_chunks(RenderQueue::kBackgroundRank);
   if (status && kept_files_) status = co_await kept_files_->keep_file(id, file);
   permit.reset();
-  if (!status && !status.has_error(ErrorCode::kNotFound))
+  if (!status)
     log_warning("a rendition of take {} is not kept: {}", format_take_id(id.take_id),
                 status.error().message);
 }

@@ -281,6 +281,26 @@ TEST_F(ThreadedRenditionApiTest, ARevocationErasureOrDeletionEndsTheDownloadsTha
               ElementsAre(0, 0));
 }
 
+TEST_F(ThreadedRenditionApiTest, ARequestThatStallsAcrossARevocationGetsNoAudio) {
+  render_and_keep();
+  simulator::Process& process = coordinators_[0].node.process;
+  for (Duration delay = 0s;; delay += 50us) {
+    api::Link link;
+    ASSERT_TRUE(api::parse_json(wait_for(send_request(1, "POST", "/links")).body,
+                                api::UnknownFields::kReject, link));
+    auto reply = start_request(0, "GET", link.rendition_path() + "&format=wav", "0-99");
+    cluster_.run_for(delay);
+    if (reply.is_ready()) break;
+    process.pause();
+    ASSERT_EQ(
+        wait_for(send_request(1, "POST", "/revocations", "", R"({"revokes_all":true})")).status,
+        200);
+    cluster_.run_for(DownloadGuard::kCheckInterval);
+    process.resume();
+    ASSERT_NE(wait_for(std::move(reply)).status, 206) << "paused after " << delay / 1us << " us";
+  }
+}
+
 TEST_F(ThreadedRenditionApiTest, AWriteThatEndsAfterAnErasureOnAnotherCoordinatorIsRemoved) {
   // The write of the entry takes effect only after the erasure has succeeded.
   std::optional<simulator::Bucket::Request> delayed_write;
@@ -306,6 +326,22 @@ TEST_F(ThreadedRenditionApiTest, ARenderingThatEndsAfterAnErasureWritesNothing) 
   workers_.is_paused = false;
   workers_.wait_until_idle(cluster_);
   EXPECT_EQ(bucket_.request_counts[RequestKind::kPut], 0);
+}
+
+TEST_F(ThreadedRenditionApiTest, ARequestThatAnErasureOvertakesIsToldToRetry) {
+  ASSERT_EQ(get(0, "/rendition/description").status, 200);
+  workers_.wait_until_idle(cluster_);
+  workers_.is_paused = true;
+  const std::vector<std::string> paths = {"/rendition", "/mix", "/mix?format=flac", "/peaks"};
+  std::vector<Future<http::Response>> replies;
+  replies.reserve(paths.size());
+  for (const std::string& path : paths) replies.push_back(send_request(0, "GET", path));
+  cluster_.run_for(1s);
+  EXPECT_EQ(wait_for(send_request(1, "DELETE", "/v1/users/user-1")).status, 200);
+  workers_.is_paused = false;
+  for (Future<http::Response>& reply : replies)
+    EXPECT_THAT(wait_for(std::move(reply)).status, testing::AnyOf(503, 0));
+  for (const std::string& path : paths) EXPECT_EQ(get(0, path).status, 200);
 }
 
 TEST_F(ThreadedRenditionApiTest, TheSweepRemovesOnlyTheFilesOfATakeThatTheStoresHaveDropped) {

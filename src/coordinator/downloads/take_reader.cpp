@@ -83,6 +83,11 @@ void extend_abandoned_holes(pb::Manifest& manifest) {
 
 }  // namespace
 
+Error convert_stem_error(Error error) {
+  if (error.code != ErrorCode::kNotFound) return error;
+  return {ErrorCode::kUnavailable, "the take has changed during the request: " + error.message};
+}
+
 Result<api::FramePage> parse_frame_page(const Result<std::string>& bytes) {
   if (!bytes) return bytes.error();
   api::FramePage page;
@@ -106,7 +111,7 @@ Future<Result<std::string>> TakeReader::scan_stem(TakeId take_id, uint32_t revis
   for (Stamp stamp;;) {
     const Result<pb::StemPage> page =
         co_await store_.read_stem(take_id, member_id, stamp, store::kMaxFramesPerPage, revision);
-    if (!page) co_return page.error();
+    if (!page) co_return convert_stem_error(page.error());
     for (const store::StemFrame& frame : store::list_stem_frames(*page))
       protocol::append_position(*stem.mutable_ranges(), frame.stamp.segment,
                                 frame.stamp.frame_index);
@@ -301,7 +306,7 @@ Future<Result<std::string>> TakeReader::list_frames(TakeId take_id, uint32_t rev
   const Stamp first_stamp = member_id == numbers[0] ? Stamp{numbers[1], numbers[2]} : Stamp{};
   Result<pb::StemPage> stem_page = co_await store_.read_stem(take_id, member_id, first_stamp,
                                                              store::kMaxFramesPerPage, revision);
-  if (!stem_page) co_return stem_page.error();
+  if (!stem_page) co_return convert_stem_error(stem_page.error());
   if (stem_page->has_more()) {
     const Stamp next = store::get_next_stamp(*stem_page);
     page.set_next_page_token(

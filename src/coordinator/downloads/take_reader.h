@@ -12,6 +12,10 @@ struct ApiRequest;
 
 Result<api::FramePage> parse_frame_page(const Result<std::string>& bytes);
 
+/// For a failed read of a stem that the request has seen in its take. If a removal has come
+/// between, the take may still exist, and only a repeated request can tell.
+Error convert_stem_error(Error error);
+
 /// A manifest lists only the first ranges of a very fragmented stem. kComplete reads the frames of
 /// such a stem to list them all.
 enum class RangeListing { kAsStored, kComplete };

@@ -231,6 +231,7 @@ Error ApiRouter::redact_error(Entry& entry, const Error& error) const {
 Result<ApiRequest> ApiRouter::prepare_request(const Entry& entry, http::Request request,
                                               api::Target target) const {
   ApiRequest prepared{.http = std::move(request), .query = std::move(target.query)};
+  prepared.arrival_time = scheduler_.now();
   Status status;
   for (size_t index = 0; index < entry.segments.size() && status; ++index) {
     status = bind_placeholder(entry.segments[index], target.segments[index], prepared);

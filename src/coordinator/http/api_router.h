@@ -44,6 +44,7 @@ struct ApiRequest {
   std::string user_id;
   std::string node_id;
   std::string song_id;
+  Time arrival_time;
 
   /// Returns an empty string if the query parameter is absent.
   [[nodiscard]] std::string get_text(const std::string& name) const;

@@ -99,9 +99,10 @@ ApiReply LinkApi::create_link(ApiRequest request) {
 
   pb::LinkClaims claims;
   if (take->state() == api::TAKE_STATE_FINISHED) {
-    const Result<store::TakeVersion> version = co_await store_.get_take_version(request.take_id);
-    if (!version) co_return version.error();
-    claims.set_generation(version->annotations.link_generation());
+    const Result<uint32_t> generation =
+        co_await store::confirm_link_generation(store_, request.take_id);
+    if (!generation) co_return generation.error();
+    claims.set_generation(*generation);
   }
   claims.set_room_id(request.take_id.room_id);
   claims.set_take_number(request.take_id.number);

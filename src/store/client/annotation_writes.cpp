@@ -71,6 +71,19 @@ Future<Status> save_mix(StoreClient& client, TakeId take_id, std::string mix,
   co_return convert_error({ErrorCode::kUnavailable, "other saves of the mix keep interfering"});
 }
 
+Future<Result<uint32_t>> confirm_link_generation(StoreClient& client, TakeId take_id) {
+  const Result<TakeVersion> version = co_await client.get_take_version(take_id);
+  if (!version) co_return version.error();
+  pb::TakeAnnotations update;
+  update.set_link_generation(version->annotations.link_generation());
+  Status status;
+  if (update.link_generation() != 0) status = co_await client.annotate_take(take_id, update);
+  if (status.has_error(ErrorCode::kUnknownOutcome))
+    co_return Error{ErrorCode::kUnavailable, status.error().message};
+  if (!status) co_return status.error();
+  co_return update.link_generation();
+}
+
 Future<Status> revoke_link(StoreClient& client, TakeId take_id, uint32_t generation,
                            uint64_t link_id) {
   const Result<TakeVersion> version = co_await client.get_take_version(take_id);
