@@ -11,11 +11,14 @@
 //   stores_no_muted_frame   No store, not even the third, gets a frame that arrived during a mute,
 //                           or after the take was finished.
 //   holds_no_frame_forever  Once nothing else can happen, the mixer has decided on its frame.
+//   saves_without_etcd      With LOSES_ETCD, etcd and any one store are lost for good between two
+//                           commands. A mixer with the current record still sends an unmuted frame.
 //
 // pass: -E
 // pass: -E -DROLLS_BACK
 // pass: -E -DMOVES
 // pass: -E -DSEALS
+// pass: -E -DLOSES_ETCD
 //
 // Planted faults:
 // fail "stores_no_muted_frame": -E -DFENCE_QUORUM=1
@@ -33,6 +36,9 @@
 // fail "stores_no_muted_frame": -E -DSEALS -DFINISHES_WITHOUT_FENCE
 // fail "stores_no_muted_frame": -E -DSEALS -DMUTE_RELIES_ON_SEAL
 // fail "holds_no_frame_forever": -E -DNEVER_LIFTS
+// fail "saves_without_etcd": -E -DLOSES_ETCD -DCHECK_QUORUM=3
+// fail "saves_without_etcd": -E -DLOSES_ETCD -DCHECK_READS_ETCD
+// fail "saves_without_etcd": -E -DLOSES_ETCD -DFENCES_WITHOUT_ETCD
 
 #ifndef FENCE_QUORUM
 #define FENCE_QUORUM 2
@@ -69,7 +75,12 @@ byte informed_stores;
 #define VALID(answers) (((answers) & 48) == 48 -> (answers) & 14 : (answers))
 #endif
 
+// Whether asking the store would change what the mixer has.
+#define HAS_NEW_ANSWER(index) (ANSWERS(index, epoch) && \
+                               (fence[index] > seen_number || (answers | ANSWER(index)) != answers))
+
 // The room's record in etcd, and the mixer's copy.
+bool has_etcd = true;
 byte record_number;
 bool is_muted;
 bool is_sealing;
@@ -80,12 +91,18 @@ bool knows_seal;
 // The frame arrived during a mute that has this fence number, or 0.
 byte frame_mute_number;
 
+#ifdef FENCES_WITHOUT_ETCD
+#define MAY_WRITE_FENCE true
+#else
+#define MAY_WRITE_FENCE has_etcd
+#endif
+
 active proctype Primary() {
   byte number, acknowledgements, index;
   bit epoch;
   do
   :: atomic {
-       !is_muted && (is_sealing || record_number < MAX_NUMBER) ->
+       MAY_WRITE_FENCE && !is_muted && (is_sealing || record_number < MAX_NUMBER) ->
        number = (is_sealing -> FINAL_NUMBER : record_number + 1);
 #ifdef MOVES
        select(epoch : 0 .. 1);
@@ -114,7 +131,7 @@ active proctype Primary() {
           record_number++;
 #else
        :: COUNT(VALID(acknowledgements)) >= FENCE_QUORUM && number == record_number + 1 &&
-          !is_sealing ->
+          !is_sealing && has_etcd ->
           record_number = number;
 #endif
           is_muted = true
@@ -128,6 +145,15 @@ active proctype Primary() {
        acknowledgements = 0; number = 0; epoch = 0
      }
   :: is_muted && !is_sealing -> is_muted = false
+#ifdef LOSES_ETCD
+  :: atomic {
+       has_etcd && !is_muted && !knows_mute && known_number >= HIGHEST_FENCE ->
+       has_etcd = false;
+       select(index : 0 .. 2);
+       counted_stores = counted_stores & ~(1 << index);
+       index = 0
+     }
+#endif
 #ifdef LEAVES_WITHOUT_FENCE
   :: atomic { !is_muted && record_number < MAX_NUMBER -> record_number++; is_muted = true }
 #endif
@@ -146,8 +172,12 @@ active proctype Primary() {
 active proctype Mixer() {
   byte claim, seen_number, answers, index;
   bit epoch;
+  bool is_sent = true;
 #ifdef MOVES
   select(epoch : 0 .. 1);
+#endif
+#ifdef LOSES_ETCD
+  !has_etcd;
 #endif
 #ifndef CHECKS_BEFORE_ARRIVAL
   atomic {
@@ -157,6 +187,7 @@ active proctype Mixer() {
 #endif
   do
   :: atomic {
+       HAS_NEW_ANSWER(0) || HAS_NEW_ANSWER(1) || HAS_NEW_ANSWER(2) || HAS_NEW_ANSWER(3) ->
        select(index : 0 .. 3);
        if
        :: ANSWERS(index, epoch) ->
@@ -166,7 +197,14 @@ active proctype Mixer() {
        fi;
        index = 0
      }
+#ifdef CHECK_READS_ETCD
+  :: COUNT(VALID(answers)) >= CHECK_QUORUM && has_etcd -> break
+#else
   :: COUNT(VALID(answers)) >= CHECK_QUORUM -> break
+#endif
+#ifdef LOSES_ETCD
+  :: timeout -> is_sent = false; goto decided
+#endif
 #ifdef CHECKS_AT_THE_STORE
   // Each store refuses a fenced chunk by itself, so the one without the fence accepts it.
   :: answers != 0 && seen_number <= claim -> break
@@ -178,7 +216,6 @@ active proctype Mixer() {
     frame_mute_number = (is_muted -> record_number : 0)
   }
 #endif
-  bool is_sent = true;
   if
   :: seen_number > claim ->
      do
@@ -186,13 +223,15 @@ active proctype Mixer() {
 #ifndef NEVER_LIFTS
      // As the primary, which it is only with the newest record.
      :: atomic {
-          known_number == record_number && record_number < seen_number && !is_sealing ->
+          has_etcd && known_number == record_number && record_number < seen_number && !is_sealing ->
           record_number = seen_number
         }
 #endif
      :: timeout ->
-        bool holds_no_frame_forever = false;
-        assert(holds_no_frame_forever)
+        bool holds_no_frame_forever = !has_etcd;
+        assert(holds_no_frame_forever);
+        is_sent = false;
+        goto decided
      od;
 #ifndef RELEASES_WITHOUT_FILTER
      // The copy's capture windows have every mute up to its number.
@@ -200,8 +239,12 @@ active proctype Mixer() {
 #endif
   :: else
   fi;
+decided:
+  skip;
   bool stores_no_muted_frame = !is_sent || frame_mute_number == 0;
-  assert(stores_no_muted_frame)
+  assert(stores_no_muted_frame);
+  bool saves_without_etcd = has_etcd || is_sent;
+  assert(saves_without_etcd)
 }
 
 active proctype RecordSync() {
@@ -212,7 +255,9 @@ active proctype RecordSync() {
      }
 #ifndef NEVER_LIFTS
   // Any primary lifts a fence that it has read, even while another one is about to commit it.
-  :: atomic { !is_sealing && record_number < HIGHEST_FENCE -> record_number = HIGHEST_FENCE }
+  :: atomic {
+       has_etcd && !is_sealing && record_number < HIGHEST_FENCE -> record_number = HIGHEST_FENCE
+     }
 #endif
   od
 }
