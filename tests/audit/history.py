@@ -50,6 +50,7 @@ class Uplink(NamedTuple):
     mixer_id: int
     arrival_time: float
     delivery: int
+    is_alarmed: bool
 
 
 class Mix(NamedTuple):
@@ -62,6 +63,7 @@ class Mix(NamedTuple):
     mixed_seats: int
     concealed_seats: int
     is_repair: bool
+    is_backup: bool
     delivery: int
     packet_id: int
 

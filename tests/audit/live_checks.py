@@ -5,7 +5,7 @@ import math
 from collections import defaultdict
 
 from history import (DELIVERY_DROPPED, DELIVERY_HELD, DELIVERY_NORMAL, END_FAILED,
-                     FRAME_MS, Capture, Client, Interval, Mix, Playout, parse_interval)
+                     FRAME_MS, Capture, Client, Interval, Mix, Playout, Uplink, parse_interval)
 from host_stalls import MAX_MIX_LATENESS_MS, WINDOW_MS
 from results import IntervalSet, Quality, Results, get_percentile
 from room_index import RoomIndex
@@ -72,13 +72,23 @@ def get_due_time(index: RoomIndex, mixer_id: int, tick: int, deadline: float) ->
     return index.get_tick_time(tick + 1, mixer_id) + deadline
 
 
-def find_arrival_times(singer: Client) -> dict[tuple[int, int], float]:
-    """Returns the first arrival of each (mixer id, tick)."""
+def list_arrivals(singer: Client) -> list[Uplink]:
+    """Returns the frames that reached a mixer, latest first."""
     # A frame that no tap saw has no arrival time.
     uplinks = [uplink for uplink in singer.uplinks
                if uplink.delivery in (DELIVERY_NORMAL, DELIVERY_HELD) and uplink.arrival_time]
-    return {(uplink.mixer_id, uplink.tick): uplink.arrival_time
-            for uplink in sorted(uplinks, key=lambda uplink: -uplink.arrival_time)}
+    return sorted(uplinks, key=lambda uplink: -uplink.arrival_time)
+
+
+def find_arrival_times(singer: Client) -> dict[tuple[int, int], float]:
+    """Returns the first arrival of each (mixer id, tick)."""
+    return {(uplink.mixer_id, uplink.tick): uplink.arrival_time for uplink in list_arrivals(singer)}
+
+
+def find_relay_times(singer: Client) -> dict[int, float]:
+    """Returns each tick's first arrival in a packet with an alarm, which a standby relays."""
+    return {uplink.tick: uplink.arrival_time for uplink in list_arrivals(singer)
+            if uplink.is_alarmed}
 
 
 def check_mix_contents(index: RoomIndex, results: Results) -> None:
@@ -87,6 +97,9 @@ def check_mix_contents(index: RoomIndex, results: Results) -> None:
         lambda fault: fault["is_cut_from_clients"], index.run.list_node_faults(node))))
         for mixer_id, node in index.mixer_nodes.items()}
     arrival_times = {client: find_arrival_times(client) for client in index.room.clients}
+    relay_times = {client: find_relay_times(client) for client in index.room.clients}
+    # The load generator reads the clock after sending, and can be preempted in between.
+    max_lateness_ms = index.run.header["schedule_accuracy"]["max_lateness"]
     for member, singer in itertools.permutations(index.room.clients, 2):
         captures = index.captures[singer]
         for previous, mix in itertools.pairwise(mix for mix in member.mixes if not mix.is_repair):
@@ -102,8 +115,10 @@ def check_mix_contents(index: RoomIndex, results: Results) -> None:
                 results.add_case("mix_complete", is_mixed, member, mix, "lacks", singer,
                                  "with a margin in ms of", margin_ms)
             if is_mixed:
-                results.add_case("mix_position",
-                                 capture.stamp == mix.stamp and arrival_time < math.inf,
+                relay_time = relay_times[singer].get(mix.tick, math.inf) - max_lateness_ms
+                is_relayed = not mix.is_backup and relay_time <= mix.departure_time
+                has_arrived = arrival_time < math.inf or is_relayed
+                results.add_case("mix_position", capture.stamp == mix.stamp and has_arrived,
                                  member, mix, "contains", singer, capture)
             elif (capture.is_voiced and has_seat(previous.mixed_seats, capture)
                   and (previous.tick + 1, previous.mixer_id) == (mix.tick, mix.mixer_id)):
