@@ -14,3 +14,6 @@
 
 **What remains (not reached).** A tester of this fix found that a store that is drained while it is down returns as `up` (2 of 2 runs). That drain only marks it as lost, so the map keeps no entry. No data is lost.
 `Placement.KnownIssueDrainOfADownStoreEndsWhenItReturns` is the expected failure.
+
+**Outcome.** That drain now also records the disk of the store's last report, under the condition of any drain: three other stores are in service. Without that condition, the third store of three would stay
+draining for ever. Tests: `Placement.DrainOfADownStoreOutlastsItsReturnUnlessTheDiskIsNew` and `DownStoreThatWasDrainedReturnsToServiceIfNoOtherCanReplaceIt`.

@@ -39,7 +39,7 @@ TEST(Placement, LeaderRestartWithinADeadStoresLeaseDelaysItsAbsence) {
   cluster.start_store(0);
   cluster.run_for(13s);
   const bool is_present_after_timeout = is_present(cluster.get_map()->stores(2));
-  EXPECT_KNOWN_ISSUE("HANG-23", EXPECT_FALSE(is_present_after_timeout));
+  EXPECT_KNOWN_ISSUE("MISS-165", EXPECT_FALSE(is_present_after_timeout));
   cluster.run_for(4s);
   EXPECT_FALSE(is_present(cluster.get_map()->stores(2)));
 }
@@ -67,17 +67,36 @@ TEST(Placement, SilenceOfAnEarlierOutageDoesNotCountTowardsTheLostTimeout) {
   }
 }
 
-TEST(Placement, DrainOfADownStoreEndsWhenItReturns) {
-  StoreCluster cluster(4);
-  ASSERT_TRUE(cluster.wait_until_settled());
-  cluster.kill_store(3);
+TEST(Placement, DrainOfADownStoreOutlastsItsReturnUnlessTheDiskIsNew) {
+  // After 1 s the store is still in the placement map.
+  for (const Duration delay : {1s, 60s}) {
+    for (const bool is_disk_new : {false, true}) {
+      StoreCluster cluster(4);
+      ASSERT_TRUE(cluster.wait_until_settled());
+      const std::vector<TakeId> take_ids = cluster.record_takes(10);
+      cluster.kill_store(3);
+      cluster.run_for(10s);
+      ASSERT_TRUE(start_drain(cluster, 3));
+      cluster.run_for(delay);
+      if (is_disk_new) cluster.stores[3].disk.wipe_contents();
+      cluster.start_store(3);
+      cluster.run_for(2min);
+      EXPECT_EQ(cluster.get_store_state(3),
+                is_disk_new ? pb::STORE_STATE_ACTIVE : pb::STORE_STATE_DRAINED);
+      EXPECT_EQ(get_group_count(cluster, 3) > 0, is_disk_new);
+      EXPECT_TRUE(cluster.verify_takes(take_ids));
+    }
+  }
+}
+
+TEST(Placement, DownStoreThatWasDrainedReturnsToServiceIfNoOtherCanReplaceIt) {
+  StoreCluster cluster;
+  cluster.kill_store(2);
   cluster.run_for(10s);
-  ASSERT_TRUE(start_drain(cluster, 3));
+  ASSERT_TRUE(start_drain(cluster, 2));
+  cluster.start_store(2);
   cluster.run_for(1min);
-  ASSERT_EQ(get_group_count(cluster, 3), 0);
-  cluster.start_store(3);
-  cluster.run_for(1min);
-  EXPECT_KNOWN_ISSUE("MISS-82", EXPECT_EQ(get_group_count(cluster, 3), 0));
+  EXPECT_EQ(cluster.get_store_state(2), pb::STORE_STATE_ACTIVE);
 }
 
 TEST(Placement, StoresThatReturnAtAnUnreachableAddressGetNoGroups) {

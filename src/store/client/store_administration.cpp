@@ -36,6 +36,20 @@ uint32_t count_waiting_groups(const PlacementSnapshot& snapshot, const std::stri
   return group_count;
 }
 
+/// Changes nothing if too few other stores would remain. `store` is an entry of `map`.
+Status start_drain(const pb::PlacementMap& map, pb::PlacedStore& store, uint64_t disk_id) {
+  const auto remaining_count = std::ranges::count_if(
+      map.stores(), [&](const auto& other) { return &other != &store && accepts_groups(other); });
+  if (std::cmp_less(remaining_count, kReplicaCount)) {
+    return Error{ErrorCode::kConflict,
+                 fmt::format("only {} stores would remain for {} replicas: add a store first",
+                             remaining_count, kReplicaCount)};
+  }
+  store.set_is_draining(true);
+  store.set_drained_disk_id(disk_id);
+  return {};
+}
+
 Status mark_draining(pb::PlacementMap& map, const std::string& node_id, bool is_down,
                      uint64_t disk_id) {
   const std::optional<StoreIndex> index = find_store(map, node_id);
@@ -50,16 +64,11 @@ Status mark_draining(pb::PlacementMap& map, const std::string& node_id, bool is_
                                partner->node_id(), node_id)};
     }
     store.set_presence(pb::PRESENCE_LOST);
+    // If it returns with this disk, it is drained like a store that was up.
+    if (disk_id != 0 && !store.is_draining()) std::ignore = start_drain(map, store, disk_id);
     return {};
   }
-  store.set_is_draining(true);
-  store.set_drained_disk_id(disk_id);
-  const auto remaining_count =
-      std::count_if(map.stores().begin(), map.stores().end(), accepts_groups);
-  if (std::cmp_greater_equal(remaining_count, kReplicaCount)) return {};
-  return Error{ErrorCode::kConflict,
-               fmt::format("only {} stores would remain for {} replicas: add a store first",
-                           remaining_count, kReplicaCount)};
+  return start_drain(map, store, disk_id);
 }
 
 /// Returns a replica whose rack has another. Earlier replica sets count, because a quorum needs
