@@ -23,3 +23,5 @@ relaying frames between mixers would meet the limit at 180 ms.
 
 **Outcome.** The relay of [SEC-10](bug-SEC-10-false-member-reports.md) replaced that fix and its tests. The gap is 260 ms at a round trip of 178 ms (simulated;
 `RelayTest.GapIsWithinTheLimitUpToARoundTripOf180Milliseconds`), also through the second standby. A cut of the downlink alone waits one more round trip, for the alarm's confirmation.
+
+That gap is 460 ms at a round trip of 178 ms (simulated). `RelayTest.GapOfADistantMemberWhoOnlyFailsToHearThePrimary` is the expected failure.

@@ -3,6 +3,7 @@
 #include "cluster/keys.h"
 #include "cluster/relay.h"
 #include "protocol/capture.h"
+#include "protocol/packet_type.h"
 #include "protocol/room_state.h"
 #include "tests/allocation_counter/allocation_counter.h"
 
@@ -155,6 +156,9 @@ TestSinger::TestSinger(MixerCluster& cluster, pb::TicketClaims claims, std::stri
   session = session::create_session(node.process, node.random, *this, control_channel_, *spool_,
                                     *this, {});
   socket_.set_handler([this](const SocketAddress& source, ByteSpan datagram) {
+    if (loses_media_downlink &&
+        protocol::get_packet_type(datagram) == protocol::PacketType::kDownlink)
+      return;
     delay_datagram(datagram,
                    [this, source](ByteSpan bytes) { session->receive_datagram(source, bytes); });
   });

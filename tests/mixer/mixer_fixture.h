@@ -83,6 +83,8 @@ class TestSinger final : public session::SessionObserver, private PathSender {
   size_t loss_period = 0;
   /// Added to each datagram, in both directions.
   Duration link_delay{};
+  /// The downlink loses everything but the answers to handshakes.
+  bool loses_media_downlink = false;
 
  private:
   void on_room_event(const pb::RoomEvent& event, const pb::RoomState& state) override;

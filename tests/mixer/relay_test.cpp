@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 
 #include "protocol/packet_type.h"
+#include "tests/known_issue.h"
 #include "tests/mixer/mixer_fixture.h"
 
 namespace cuckoo::test {
@@ -48,6 +49,12 @@ class RelayTest : public testing::Test {
     return longest * kFrameDuration;
   }
 
+  /// Between the first and the last tick in which `listener` heard the other singer.
+  static size_t count_unheard_ticks(const TestSinger& listener) {
+    const auto& stamps = listener.heard_stamps;
+    return stamps.rbegin()->first - stamps.begin()->first + 1 - stamps.size();
+  }
+
   void expect_whole_take_without_a_move() {
     ASSERT_TRUE(cluster.apply_command(kRoom, make_command(pb::COMMAND_STOP)));
     cluster.run_for(3s);
@@ -83,6 +90,31 @@ TEST_F(RelayTest, GapIsWithinTheLimitUpToARoundTripOf180Milliseconds) {
   cluster.run_for(8s);
   std::cout << "gap: " << get_longest_gap() / 1ms << " ms\n";
   EXPECT_LE(get_longest_gap(), 300ms);
+  expect_whole_take_without_a_move();
+}
+
+// The relay waits one more round trip, for the alarm's confirmation.
+TEST_F(RelayTest, GapOfADistantMemberWhoOnlyFailsToHearThePrimary) {
+  start_song(89ms);
+  network.add_partition({"mixer-0"}, {"cut"}, true);
+  cluster.run_for(8s);
+  std::cout << "gap: " << get_longest_gap() / 1ms << " ms\n";
+  EXPECT_KNOWN_ISSUE("MISS-2", EXPECT_LE(get_longest_gap(), 300ms));
+  EXPECT_LE(get_longest_gap(), 500ms);
+  expect_whole_take_without_a_move();
+}
+
+// The mixer drops the old session at the Hello, and the member uses it until the Welcome.
+TEST_F(RelayTest, MemberWithoutADownlinkIsStillHeardDuringANewHandshake) {
+  start_song(89ms);
+  cut->loses_media_downlink = true;
+  cluster.run_for(2s);
+  EXPECT_EQ(count_unheard_ticks(*other), 0);
+  cluster.run_for(2s);
+  cut->loses_media_downlink = false;
+  cluster.run_for(2s);
+  std::cout << "unheard ticks: " << count_unheard_ticks(*other) << "\n";
+  EXPECT_KNOWN_ISSUE("MISS-89", EXPECT_EQ(count_unheard_ticks(*other), 0));
   expect_whole_take_without_a_move();
 }
 
