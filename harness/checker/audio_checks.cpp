@@ -2,7 +2,6 @@
 #include <cmath>
 
 #include "audio/opus_codec.h"
-#include "harness/checker/reduced_bitrate.h"
 #include "harness/checker/room_checks.h"
 #include "harness/markers/detector.h"
 
@@ -47,22 +46,6 @@ bool is_exempt_from_alignment(const ClientView& client, Duration time) {
     return event.kind == history::ClientEventKind::kLatencyChange &&
            Period(event.interval.start - 50ms, end).contains(time);
   });
-}
-
-/// For a marker of a seat in `seat_mask` that is unreadable. Markers do not survive a
-/// reduced bitrate, so the finding is then that bitrate, which only a scripted bottleneck permits.
-/// Returns false if the bitrate was full.
-bool attribute_to_bitrate(RoomView& room, Check check, const ClientView& listener, Duration time,
-                          Tick tick, uint8_t seat_mask) {
-  const Reduction reduction = find_audio_reduction(room, listener, tick, seat_mask);
-  if (reduction == Reduction::kScripted) ++room.summary.get_check(check).unjudged_count;
-  if (reduction == Reduction::kUnexplained) {
-    room.add_violation(Check::kAdmission, time, &listener,
-                       "the audio of tick {} has a reduced bitrate without a scripted bottleneck, "
-                       "and its markers are unreadable",
-                       tick);
-  }
-  return reduction != Reduction::kNone;
 }
 
 void evaluate_alignment(RoomView& room, const ClientView& listener, Duration time, Tick tick,
@@ -149,14 +132,10 @@ class MixStreamChecker {
   std::optional<Duration> measure_offset(const history::MixRecord& mix, const ClientView& singer) {
     const history::CaptureRecord& capture = *singer.get_records(mix.tick).capture;
     if (!capture.is_voiced || is_exempt_from_alignment(singer, capture.time)) return std::nullopt;
-    const std::optional<markers::MarkerMatch> match = markers::locate_marker(
+    const std::optional<double> offset = markers::locate_marker(
         audio_, static_cast<int64_t>(get_start_index(mix)), capture.seat_index,
         {singer.records.description.voice_seed, mix.stamp.frame_index});
-    if ((!match || markers::may_be_noise(*match)) &&
-        attribute_to_bitrate(room_, Check::kAlignment, listener_, mix.departure_time, mix.tick,
-                             1U << capture.seat_index))
-      return std::nullopt;
-    if (match) return from_seconds(match->offset_samples / kSampleRate);
+    if (offset) return from_seconds(*offset / kSampleRate);
     room_.add_cases(Check::kAlignment);
     room_.add_violation(Check::kAlignment, mix.departure_time, &listener_,
                         "the mix of tick {} claims seat {}, but its marker for {} is not within "
@@ -178,9 +157,6 @@ class MixStreamChecker {
     if (level <= get_audible_level(mix)) return;
     // A click also fills the band, but for one frame only.
     if (std::exchange(last_audible_ticks_[seat_index], mix.tick) + 1 != mix.tick) return;
-    if (attribute_to_bitrate(room_, Check::kMixComplete, listener_, mix.departure_time, mix.tick,
-                             mix.mixed_seats))
-      return;
     const bool is_own_seat = seat_index == listener_.get_seat_index(mix.departure_time);
     room_.add_violation(Check::kMixComplete, mix.departure_time, &listener_,
                         "the mix of tick {} has a voice at level {:.2f} in the band of {} seat {}",
@@ -214,9 +190,7 @@ class MixStreamChecker {
       if (capture == nullptr || !capture->is_voiced) return;
     }
     silent_concealment_count_ = band.get_level() < kSilentLevel ? silent_concealment_count_ + 1 : 0;
-    if (silent_concealment_count_ >= kSilentConcealmentLimit &&
-        !attribute_to_bitrate(room_, Check::kConcealment, listener_, mix.departure_time, mix.tick,
-                              1U << seat_index)) {
+    if (silent_concealment_count_ >= kSilentConcealmentLimit) {
       room_.add_violation(Check::kConcealment, mix.departure_time, &listener_,
                           "seat {}'s concealed tick {} is silent, as were the {} losses before it",
                           seat_index, mix.tick, silent_concealment_count_ - 1);
@@ -274,12 +248,6 @@ void check_speaker_markers(RoomView& room, const ClientView& client) {
         !is_played_unmodified(client, *playout)) {
       continue;
     }
-    // A listener's own seat stands for its backing track, which no codec touches.
-    if ((!marker.is_found || marker.may_be_noise) &&
-        marker.seat_index != client.get_seat_index(playout->time) &&
-        attribute_to_bitrate(room, Check::kAlignment, client, playout->time, marker.tick,
-                             1U << marker.seat_index))
-      continue;
     spreads[marker.tick].add_offset(marker.offset);
     if (!marker.is_found) {
       room.add_violation(Check::kAlignment, playout->time, &client,

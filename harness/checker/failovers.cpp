@@ -73,10 +73,8 @@ bool are_all_mixers_down(const history::RoomHistory& room, const history::RunHis
                              [&](uint32_t id) { return is_down(get_node_id(room, id)); });
 }
 
-/// A death, a freeze, or a partition from the clients.
 bool stops_media(const history::FaultRecord& fault) {
-  return fault.is_cut_from_clients || fault.action == "kill" || fault.action == "wipe" ||
-         fault.action == "pause" || fault.action == "hang_thread";
+  return stops_node_media(fault) || fault.action == "hang_thread";
 }
 
 /// A fault on a standby that is mixing in place of the primary starts a failover too.

@@ -42,6 +42,12 @@ inline bool disrupts_node(const history::FaultRecord& fault, std::string_view no
   return is_disruptive(fault) && std::ranges::count(fault.node_ids, node_id) > 0;
 }
 
+/// A death, a freeze, or a partition from the clients, which hit all mix threads of a node.
+inline bool stops_node_media(const history::FaultRecord& fault) {
+  return fault.is_cut_from_clients || fault.action == "kill" || fault.action == "wipe" ||
+         fault.action == "pause";
+}
+
 inline bool is_cluster_healthy(const history::RunHistory& run, Period period) {
   return std::ranges::none_of(run.faults, [&](const history::FaultRecord& fault) {
     return is_disruptive(fault) &&

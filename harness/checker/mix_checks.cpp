@@ -81,13 +81,30 @@ class MixContentChecker {
                         [&](const auto& entry) { return entry.second.contains(time); });
   }
 
+  /// Whether a fault kept the standby from receiving the packet of `arrival`, or from relaying it
+  /// to the sender of `mix` before that mix left.
+  [[nodiscard]] bool is_relay_blocked(const MixRecord& mix, TickRecords::Arrival arrival) const {
+    // A fault on a real process begins and ends a little inside its recorded interval.
+    constexpr Duration kInjectionTime = 100ms;
+    return std::ranges::any_of(room_.run.faults, [&](const history::FaultRecord& fault) {
+      const Period period = Period(fault.interval).widen_by(-kInjectionTime, -kInjectionTime);
+      if (!period.contains(arrival.time) || !period.contains(mix.departure_time)) return false;
+      if (disrupts_node(fault, get_node_id(room_.records, arrival.mixer_id)))
+        return stops_node_media(fault);
+      return fault.is_cut_from_mixers &&
+             disrupts_node(fault, get_node_id(room_.records, mix.mixer_id));
+    });
+  }
+
   /// Returns when the frame first reached a standby that could relay it to the sender of `mix`, or
   /// kNever. Only a packet with an alarm is relayed, and only to the primary.
   [[nodiscard]] Duration find_relay_time(const MixRecord& mix, const TickRecords& sung) const {
     Duration time = history::kNever;
     if (mix.is_backup) return time;
     for (const TickRecords::Arrival& arrival : sung.alarmed_arrivals) {
-      if (arrival.mixer_id != mix.mixer_id) time = std::min<Duration>(time, arrival.time);
+      if (arrival.mixer_id != mix.mixer_id && arrival.time < time &&
+          !is_relay_blocked(mix, arrival))
+        time = arrival.time;
     }
     return time;
   }
@@ -287,7 +304,7 @@ void check_codec_settings(RoomView& room, const ClientView& listener) {
              has_seat(mix.mixed_seats, capture->seat_index);
     });
     if (!has_voice) continue;
-    if (find_mix_reduction(room, listener, mix) == Reduction::kScripted) {
+    if (is_reduced_by_bottleneck(room, listener, mix)) {
       ++room.summary.get_check(Check::kAdmission).unjudged_count;
       continue;
     }

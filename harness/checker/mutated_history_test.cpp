@@ -57,6 +57,8 @@ class MutatedHistory : public testing::Test {
         {singer.joins.front().member_id, last_stamp.segment, 0, UINT32_MAX});
   }
 
+  uint32_t get_standby_id() { return get_room().placements.back().mixer_ids.at(1); }
+
   /// Adds a fault on the first room's primary.
   history::FaultRecord& add_mixer_fault(std::string action, history::Interval interval) {
     return edited.run.faults.emplace_back(history::FaultRecord{
@@ -525,7 +527,7 @@ TEST_F(MutatedHistory, AcceptsAFrameFromAStandbyOnlyIfItCouldBeRelayed) {
     });
     for (history::UplinkRecord& uplink : singer.uplinks) {
       if (uplink.tick != capture->tick) continue;
-      ++uplink.mixer_id;
+      uplink.mixer_id = get_standby_id();
       uplink.delivery = DeliveryStatus::kDelivered;
       uplink.arrival_time = uplink.send_time + planted.delay;
       uplink.is_alarmed = planted.is_alarmed;
@@ -543,6 +545,14 @@ TEST_F(MutatedHistory, AcceptsAFrameFromAStandbyOnlyIfItCouldBeRelayed) {
   EXPECT_TRUE(is_reported({.is_alarmed = false}));
   EXPECT_TRUE(is_reported({.is_backup = true}));
   EXPECT_TRUE(is_reported({.delay = 500ms}));
+  for (const char* action : {"kill", "pause", "slow_cpu"}) {
+    add_mixer_fault(action, {1s, 7s}).node_ids = {get_room().mixer_nodes.at(get_standby_id())};
+    EXPECT_EQ(is_reported({}), action != std::string_view("slow_cpu")) << action;
+  }
+  for (const bool is_cut_from_mixers : {false, true}) {
+    add_mixer_fault("partition", {1s, 7s}).is_cut_from_mixers = is_cut_from_mixers;
+    EXPECT_EQ(is_reported({}), is_cut_from_mixers);
+  }
 }
 
 TEST_F(MutatedHistory, FailsTheMixAndAdmissionChecks) {

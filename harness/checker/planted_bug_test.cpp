@@ -440,6 +440,19 @@ TEST_F(PlantedBug, LosingAllMixersFailsFailoverGapUnlessTheWorkloadStatesALimit)
   EXPECT_EQ(run_workload().summary.get_check(Check::kFailoverGap).violation_count, 0);
 }
 
+TEST_F(PlantedBug, ClientOutageBeforeTheLossOfAllMixersLeavesTheStatedGapLimitInForce) {
+  workload.faults.push_back(
+      {.at_s = 5, .action = FaultAction::kPause, .target = "mixer:all", .duration_s = 1});
+  workload.client_events.push_back(
+      {.at_s = 2, .action = workload::ClientAction::kOutage, .duration_s = 3.2});
+  workload.expect.max_gap_ms = 2000;
+  const CheckResult gaps = run_workload().summary.get_check(Check::kFailoverGap);
+  EXPECT_GT(gaps.case_count, 0);
+  EXPECT_EQ(gaps.violation_count, 0) << gaps.examples.front().second;
+  workload.expect.max_gap_ms = 500;
+  EXPECT_TRUE(has_violation(run_workload(), Check::kFailoverGap, "no real audio"));
+}
+
 TEST_F(PlantedBug, OverloadAfterATakeoverFailsSurvivors) {
   add_fault(FaultAction::kKill, "mixer:busiest");
   socket_bug = [count = 0](Duration time) mutable {

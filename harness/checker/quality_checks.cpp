@@ -221,6 +221,8 @@ class PairChecker {
     Duration length{};
     Tick last_real_tick = 0;
     Duration start{};
+    /// Later than `start + length` by the scripted losses.
+    Duration end{};
   };
 
   /// Returns the longest interruption of real audio that overlaps `period`.
@@ -233,7 +235,8 @@ class PairChecker {
           std::max<Duration>(time - previous->time, (tick - previous->tick) * kFrameDuration);
       const Duration length =
           distance - (count_scripted_ticks(previous->tick + 1, end_tick) + 1) * kFrameDuration;
-      if (!longest || length > longest->length) longest = {length, previous->tick, previous->time};
+      if (!longest || length > longest->length)
+        longest = {length, previous->tick, previous->time, time};
     };
     for (Tick tick = singer_.first_tick; tick != singer_.get_end_tick(); ++tick) {
       const history::PlayoutRecord* playout = find_real_playout(tick);
@@ -251,8 +254,14 @@ class PairChecker {
 
   [[nodiscard]] bool is_in_total_loss(const Gap& gap) const {
     return std::ranges::any_of(room_.failovers, [&](const Failover& failover) {
-      return failover.is_total_loss &&
-             failover.get_period().overlaps({gap.start, gap.start + gap.length});
+      const Period period = failover.get_period();
+      if (!failover.is_total_loss || !period.overlaps({gap.start, gap.end})) return false;
+      // A client's own outage can begin the gap. Apart from that, it is within the limit until
+      // then.
+      const Tick first_tick = gap.last_real_tick + 1;
+      const int64_t tick_count = std::max<int64_t>(0, (period.start - gap.start) / kFrameDuration);
+      const int64_t scripted_count = count_scripted_ticks(first_tick, first_tick + tick_count);
+      return (tick_count - scripted_count) * kFrameDuration <= kMaxGap;
     });
   }
 

@@ -206,9 +206,7 @@ class TakeChecker {
   }
 
   /// When the singers who were back from an outage by the end of the grace period, and stayed, had
-  /// their last frame acknowledged before `finish_time`. The take must wait for them. A singer
-  /// declares a take only after the frames of earlier takes, so after a store outage those count
-  /// too.
+  /// their last frame acknowledged before `finish_time`. The take must wait for them.
   [[nodiscard]] Duration find_backlog_end(uint32_t number, const TakeState& take,
                                           Duration finish_time) const {
     const Duration grace_end = take.end_time + protocol::kSealGracePeriod;
@@ -221,10 +219,8 @@ class TakeChecker {
     for (const Stem& stem : stems_) {
       if (stem.client->records.end_reason == history::EndReason::kCrashed) continue;
       for (const FrameOutcome& frame : stem.frames) {
-        const uint32_t frame_take_number = frame.get_stamp().take_number;
-        const bool is_awaited =
-            return_deadline > grace_end ? frame_take_number <= number : frame_take_number == number;
-        if (is_awaited && frame.save_time > grace_end && frame.save_time < finish_time &&
+        if (frame.get_stamp().take_number == number && frame.save_time > grace_end &&
+            frame.save_time < finish_time &&
             !stem.client->is_disconnected(
                 {std::min<Duration>(return_deadline, frame.save_time), frame.save_time}))
           end_time = std::max<Duration>(end_time, frame.save_time);

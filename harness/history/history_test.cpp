@@ -66,7 +66,7 @@ TEST_F(HistoryFile, ReadsBackWhatWasWritten) {
 
 TEST_F(HistoryFile, RefusesAnotherVersion) {
   overwrite_byte(std::ssize(std::string_view("cuckoo history ")));
-  EXPECT_THAT(read_history(path, 1).error().message, HasSubstr("format version 7"));
+  EXPECT_THAT(read_history(path, 1).error().message, HasSubstr("format version 8"));
 }
 
 TEST_F(HistoryFile, RefusesACorruptFile) {

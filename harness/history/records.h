@@ -104,9 +104,8 @@ struct SpeakerMarkerRecord {
   Tick tick = 0;
   uint8_t seat_index = 0;  ///< A listener's own seat stands for its backing track.
   bool is_found = false;
-  Timestamp offset{};         ///< Positive if the marker came late.
-  bool may_be_noise = false;  ///< markers::may_be_noise()
-  CUCKOO_FIELDS(tick, seat_index, is_found, offset, may_be_noise)
+  Timestamp offset{};  ///< Positive if the marker came late.
+  CUCKOO_FIELDS(tick, seat_index, is_found, offset)
 };
 
 struct SaveRecord {
@@ -332,7 +331,9 @@ struct FaultRecord {
   Interval interval;                  ///< From just before it was injected until it was undone.
   bool has_fired = false;
   bool is_cut_from_clients = false;  ///< A partition that drops the packets of clients.
-  CUCKOO_FIELDS(action, target, role, node_ids, interval, has_fired, is_cut_from_clients)
+  bool is_cut_from_mixers = false;   ///< A partition that drops the packets of other mixers.
+  CUCKOO_FIELDS(action, target, role, node_ids, interval, has_fired, is_cut_from_clients,
+                is_cut_from_mixers)
 };
 
 /// What a probe observed on the CPU of one mix thread.

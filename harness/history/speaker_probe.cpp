@@ -53,12 +53,11 @@ void SpeakerProbe::add_output(Duration first_sample_time, std::span<const float>
 void SpeakerProbe::measure_playout(const PlayoutRecord& playout, int64_t sample_index,
                                    double rate) {
   const auto measure_marker = [&](uint64_t voice_seed, uint8_t seat_index) {
-    const std::optional<markers::MarkerMatch> match = markers::locate_marker(
+    const std::optional<double> offset = markers::locate_marker(
         samples_, sample_index, seat_index, {voice_seed, playout.stamp.frame_index}, rate);
     client_.speaker_markers.push_back(
-        {playout.tick, seat_index, match.has_value(),
-         to_timestamp(from_seconds(match ? match->offset_samples / kSampleRate : 0)),
-         match && markers::may_be_noise(*match)});
+        {playout.tick, seat_index, offset.has_value(),
+         to_timestamp(from_seconds(offset.value_or(0) / kSampleRate))});
   };
   for (const ClientHistory& singer : room_.clients) {
     const auto capture =

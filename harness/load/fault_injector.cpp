@@ -27,15 +27,17 @@ bool stops_mixing(FaultAction action) {
          action == FaultAction::kPause || action == FaultAction::kDrain;
 }
 
+bool is_cut_from(const Fault& fault, workload::PeerGroup group) {
+  return fault.action == FaultAction::kPartition && std::ranges::count(fault.from, group) > 0;
+}
+
 /// True if etcd keeps its leader, but no client or no mixer can reach it.
 bool isolates_etcd(const Fault& fault) {
   using enum workload::PeerGroup;
-  const auto is_cut_from = [&](workload::PeerGroup group) {
-    return std::ranges::count(fault.from, group) > 0;
-  };
-  if (fault.action != FaultAction::kPartition || fault.stagger_s > 0) return false;
-  return (fault.target == "coordinator:all" && (is_cut_from(kClients) || is_cut_from(kMixers))) ||
-         (fault.target == "mixer:all" && is_cut_from(kCoordinators));
+  if (fault.stagger_s > 0) return false;
+  return (fault.target == "coordinator:all" &&
+          (is_cut_from(fault, kClients) || is_cut_from(fault, kMixers))) ||
+         (fault.target == "mixer:all" && is_cut_from(fault, kCoordinators));
 }
 
 /// `names` are node ids, role names and rack names.
@@ -70,8 +72,8 @@ void record_fault(const Fault& fault, const std::vector<NodeRef>& nodes, history
                          {},
                          interval,
                          has_fired,
-                         fault.action == FaultAction::kPartition &&
-                             std::ranges::count(fault.from, workload::PeerGroup::kClients) > 0});
+                         is_cut_from(fault, workload::PeerGroup::kClients),
+                         is_cut_from(fault, workload::PeerGroup::kMixers)});
     }
     records.back().node_ids.push_back(node.get_id());
   }

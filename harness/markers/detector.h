@@ -10,13 +10,9 @@ namespace cuckoo::markers {
 inline constexpr int kSearchSamples = 1440;
 
 /// Looks for the marker `id` of a voice in `seat_index`, whose frame should start at
-/// `audio[expected_index]`. Returns nullopt if it is absent.
+/// `audio[expected_index]`. Returns how many samples later it starts, or nullopt if it is absent.
 /// `audio` plays `rate` samples of the song per sample.
-std::optional<MarkerMatch> locate_marker(std::span<const float> audio, int64_t expected_index,
-                                         size_t seat_index, MarkerId id, double rate = 1);
-
-/// Whether audio without the marker gives such a `match`, away from the expected position, more
-/// often than once in a million searches, or in a billion if the sung harmonics refute `match`.
-bool may_be_noise(const MarkerMatch& match);
+std::optional<double> locate_marker(std::span<const float> audio, int64_t expected_index,
+                                    size_t seat_index, MarkerId id, double rate = 1);
 
 }  // namespace cuckoo::markers

@@ -31,9 +31,6 @@ struct MarkerMatch {
   double offset_samples = 0;
   /// -log10 of the probability that noise matches this well at one given offset.
   double confidence = 0;
-  /// The frame's sung harmonics are at the expected position, and not at `offset_samples`.
-  /// Only locate_marker() sets it.
-  bool is_refuted_by_harmonics = false;
 };
 
 /// The carriers of one seat's band in one frame of audio.

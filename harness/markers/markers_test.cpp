@@ -72,13 +72,6 @@ std::array<HeardMix, kMaxSeats> mix_eight_voices(engine::MixEngine& engine, size
   return heard;
 }
 
-std::optional<double> find_offset(std::span<const float> audio, int64_t expected_index,
-                                  size_t seat_index, MarkerId id, double rate = 1) {
-  const std::optional<MarkerMatch> match =
-      locate_marker(audio, expected_index, seat_index, id, rate);
-  return match ? std::optional(match->offset_samples) : std::nullopt;
-}
-
 TEST(Voice, RendersTheSameSamplesInAnyBlockSize) {
   const std::vector<float> whole = render_voice(kSeed, 2, 0.8, -100, 10);
   Voice voice(kSeed, 2, 0.8);
@@ -106,7 +99,8 @@ TEST(Markers, MeasureAnyOffsetInTheSearchRange) {
   for (size_t seat = 0; seat < kMaxSeats; ++seat) {
     for (const int offset : {-1400, -481, -40, -1, 0, 7, 36, 50, 120, 479, 960, 1440}) {
       const std::vector<float> audio = render_voice(kSeed, seat, 1, -offset, 7);
-      EXPECT_NEAR(find_offset(audio, 3 * kFrameSamples, seat, {kSeed, 3}).value_or(1e9), offset, 2);
+      EXPECT_NEAR(locate_marker(audio, 3 * kFrameSamples, seat, {kSeed, 3}).value_or(1e9), offset,
+                  2);
     }
   }
 }
@@ -116,48 +110,10 @@ TEST(Markers, RarelyMatchAnotherVoiceOrPosition) {
   int match_count = 0;
   for (uint32_t frame = 0; frame < 200; ++frame) {
     for (const MarkerId id : {MarkerId{kSeed + 1, frame}, MarkerId{kSeed, frame + 3}}) {
-      const auto match = locate_marker(audio, int64_t{frame} * kFrameSamples, 0, id);
-      match_count += match ? 1 : 0;
-      if (match && std::abs(match->offset_samples) > 48) {
-        EXPECT_TRUE(may_be_noise(*match));
-      }
+      match_count += locate_marker(audio, int64_t{frame} * kFrameSamples, 0, id) ? 1 : 0;
     }
   }
   EXPECT_LE(match_count, 20);
-}
-
-TEST(Markers, HarmonicsNeverRefuteAMatchInAShiftedVoice) {
-  for (size_t seat = 0; seat < kMaxSeats; ++seat) {
-    for (int offset = -1400; offset <= 1400; offset += 37) {
-      const std::vector<float> audio = render_voice(kSeed + seat, seat, 1, -offset, 7);
-      const auto match = locate_marker(audio, 3 * kFrameSamples, seat, {kSeed + seat, 3});
-      ASSERT_TRUE(match);
-      EXPECT_FALSE(match->is_refuted_by_harmonics) << "seat " << seat << ", offset " << offset;
-    }
-  }
-}
-
-TEST(Markers, HarmonicsRefuteMostDistantMatchesInAnAlignedVoice) {
-  int offset_count = 0;
-  int refuted_count = 0;
-  for (int offset = 480; offset <= 1400; offset += 37, ++offset_count) {
-    // The voice's own marker is in the band of seat 1, so the band of seat 0 has only this one.
-    std::vector<float> audio = render_voice(kSeed, 1, 1, 0, 7);
-    add_marker({kSeed, 3}, 0,
-               std::span(audio).subspan(3 * kFrameSamples + offset).first<kFrameSamples>());
-    const auto match = locate_marker(audio, 3 * kFrameSamples, 0, {kSeed, 3});
-    ASSERT_TRUE(match);
-    EXPECT_FALSE(may_be_noise(*match));
-    refuted_count += match->is_refuted_by_harmonics ? 1 : 0;
-  }
-  EXPECT_GT(refuted_count, offset_count / 2);
-}
-
-TEST(Markers, MayBeNoiseUpToAHigherConfidenceOnlyIfRefutedByHarmonics) {
-  EXPECT_TRUE(may_be_noise({1398, 8.9, false}));
-  EXPECT_FALSE(may_be_noise({1398, 9, false}));
-  EXPECT_TRUE(may_be_noise({1398, 11.9, true}));
-  EXPECT_FALSE(may_be_noise({1398, 12, true}));
 }
 
 TEST(Markers, AreAbsentFromSilence) {
@@ -169,7 +125,7 @@ TEST(Markers, ShowTheDriftOfA500PpmResampler) {
     const std::vector<float> audio = resample_audio(render_voice(kSeed, seat, 1, 0, 200), 1.0005);
     for (uint32_t frame = 0; frame < 195; frame += 5) {
       const int64_t position = int64_t{frame} * kFrameSamples;
-      EXPECT_NEAR(find_offset(audio, position, seat, {kSeed, frame}).value_or(1e9),
+      EXPECT_NEAR(locate_marker(audio, position, seat, {kSeed, frame}).value_or(1e9),
                   static_cast<double>(position) * 0.0005, 2);
     }
   }
@@ -193,7 +149,7 @@ TEST_P(MixedMarkers, SurviveTwoOpusPassesInALossyMixOfEight) {
       const auto own_mix = std::span(heard[seat].samples).subspan(index).first<kFrameSamples>();
       EXPECT_LT(BandSpectrum(own_mix, seat).get_level(), kAudibleLevel);
       if (!voice.is_voiced(frame) || (other.mixed_masks[frame] >> seat & 1) == 0) continue;
-      const auto offset = find_offset(other.samples, index, seat, {kSeed + seat, frame});
+      const auto offset = locate_marker(other.samples, index, seat, {kSeed + seat, frame});
       EXPECT_NEAR(offset.value_or(1e9), 0, 24) << "seat " << seat << ", frame " << frame;
     }
   }
@@ -213,8 +169,8 @@ class ResampledMarkers : public testing::TestWithParam<double> {
     for (uint32_t frame = 5; frame < kFrameCount; ++frame) {
       if (!voice.is_voiced(frame)) continue;
       const double position = frame * kFrameSamples + engine_->get_delay_samples();
-      offsets.push_back(find_offset(samples_, std::llround(position / GetParam()) - delay_samples,
-                                    kSeatIndex, {kSeed + kSeatIndex, frame}, assumed_rate));
+      offsets.push_back(locate_marker(samples_, std::llround(position / GetParam()) - delay_samples,
+                                      kSeatIndex, {kSeed + kSeatIndex, frame}, assumed_rate));
     }
     return offsets;
   }

@@ -45,7 +45,7 @@ double get_max_late_percent(const checker::Summary& summary,
 }
 
 /// Passes while the open bug `bug_id` makes `value` exceed `limit`, and fails once it is fixed.
-void expect_known_miss(const char* bug_id, double value, double limit) {
+void expect_known_issue(const char* bug_id, double value, double limit) {
   std::cout << bug_id << ": " << value << ", with a limit of " << limit << '\n';
   EXPECT_KNOWN_ISSUE(bug_id, EXPECT_LE(value, limit));
 }
@@ -77,11 +77,11 @@ TEST(SlowPromisedLimitTest, LagBeyondAScriptedDeviceLatency) {
 TEST(SlowPromisedLimitTest, RoomThatLosesAllItsMixers) {
   for (const char* name : {"faults/room-loses-all-mixers", "faults/power-loss"}) {
     const checker::Summary summary = summarize_simulation(load_small_workload(name));
-    expect_known_miss("MISS-10", get_longest_gap_ms(summary), kPromisedGapMs);
+    expect_known_issue("MISS-10", get_longest_gap_ms(summary), kPromisedGapMs);
     double concealed_percent = 0;
     for (const checker::RoomFigures& room : summary.rooms)
       concealed_percent = std::max(concealed_percent, room.concealed.get_percent());
-    expect_known_miss("MISS-10", concealed_percent, kDefaultConcealedPercent);
+    expect_known_issue("MISS-10", concealed_percent, kDefaultConcealedPercent);
   }
 }
 
@@ -128,7 +128,7 @@ TEST(SlowPromisedLimitTest, MemberWhoReturnsWithoutASeat) {
           std::max(longest_wait_ms, to_milliseconds(mix->departure_time - return_time));
     }
   }
-  expect_known_miss("MISS-9", longest_wait_ms, kPromisedGapMs);
+  expect_known_issue("MISS-9", longest_wait_ms, kPromisedGapMs);
 }
 
 TEST(SlowPromisedLimitTest, ConcealmentOfAFullClusterUnderStolenCpu) {
@@ -140,21 +140,21 @@ TEST(SlowPromisedLimitTest, ConcealmentOfAFullClusterUnderStolenCpu) {
         {.at_s = 18, .target = "mixer:all", .duration_s = 20, .cpu_load = 0.6});
     workload.faults.back().action = action;
   }
-  expect_known_miss("MISS-35",
-                    summarize_simulation(workload).compute_totals().quality.concealed.get_percent(),
-                    1);
+  expect_known_issue(
+      "MISS-35", summarize_simulation(workload).compute_totals().quality.concealed.get_percent(),
+      1);
 }
 
 TEST(SlowPromisedLimitTest, CommandsWithASlowEtcdDisk) {
   const checker::Summary summary =
       summarize_simulation(load_small_workload("faults/etcd-commit-timeouts"));
-  expect_known_miss("MISS-36", summary.slow_etcd_command_latency.get_percentile_ms(0.99), 1000);
+  expect_known_issue("MISS-36", summary.slow_etcd_command_latency.get_percentile_ms(0.99), 1000);
 }
 
 TEST(SlowPromisedLimitTest, TimelinessOfSlowMixers) {
   const checker::Summary summary = summarize_simulation(load_small_workload(
       "faults/mixer-slow", {"faults[0].target='mixer:all'", "faults[0].cpu_load=1.2"}));
-  expect_known_miss("MISS-37", get_max_late_percent(summary, &checker::MixWindow::untimely), 0.1);
+  expect_known_issue("MISS-37", get_max_late_percent(summary, &checker::MixWindow::untimely), 0.1);
 }
 
 TEST(SlowPromisedLimitTest, GapBehindADelaySpikeThatDrainsSlowly) {
@@ -166,7 +166,7 @@ TEST(SlowPromisedLimitTest, GapBehindADelaySpikeThatDrainsSlowly) {
   for (int delay_ms = 280; delay_ms > 0; delay_ms -= 10)
     trace.push_back(static_cast<float>(delay_ms));
   workload.links.at("home").trace = std::make_shared<emulation::DelayTrace>(trace);
-  expect_known_miss("MISS-39", get_longest_gap_ms(summarize_simulation(workload)), kPromisedGapMs);
+  expect_known_issue("MISS-39", get_longest_gap_ms(summarize_simulation(workload)), kPromisedGapMs);
 }
 
 /// Rooms are created while a standby is paused until 5.1 s. Their primary dies at `kill_time_s`.
@@ -256,7 +256,7 @@ TEST(SlowPromisedLimitTest, TimelinessOfTheLaterOfTwoCopies) {
 TEST(SlowPromisedLimitTest, TimelinessUnderStolenCpu) {
   const checker::Summary summary =
       summarize_simulation(load_small_workload("faults/mixers-steal-cpu"));
-  expect_known_miss("MISS-37", get_max_late_percent(summary, &checker::MixWindow::unjudged), 0.1);
+  expect_known_issue("MISS-37", get_max_late_percent(summary, &checker::MixWindow::unjudged), 0.1);
 }
 
 TEST(SlowPromisedLimitTest, AlignmentWithMarkersInEveryRoomOfAFailingMixer) {
@@ -290,7 +290,7 @@ TEST(SlowPromisedLimitTest, RisesInASingleSeed) {
       }
     }
   }
-  expect_known_miss("MISS-35", static_cast<double>(violation_count), 0);
+  expect_known_issue("MISS-35", static_cast<double>(violation_count), 0);
 }
 
 }  // namespace

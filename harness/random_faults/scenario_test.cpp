@@ -1,4 +1,4 @@
-#include <gtest/gtest.h>
+#include <gmock/gmock.h>
 
 #include "harness/history/codec.h"
 #include "harness/random_faults/random_workload.h"
@@ -6,6 +6,7 @@
 #include "harness/simulated_testbed/simulate.h"
 #include "harness/workload/workload_file.h"
 #include "platform/parallel.h"
+#include "tests/known_issue.h"
 
 namespace cuckoo::random_faults {
 namespace {
@@ -106,7 +107,11 @@ TEST(SlowRandomFaultsTest, TakesAreReadAfterAGroupHasWaitedForAStore) {
 
 TEST(SlowRandomFaultsTest, TakesWaitForSingersWhoReturnJustAfterTheStores) {
   const std::string text = generate_workload(92005, StoreFaults::kLongOutages);
-  EXPECT_EQ(SeedBatch(1).add_run(0, workload::parse_workload(text)), "");
+  const std::string failures = SeedBatch(1).add_run(0, workload::parse_workload(text));
+  // Two takes that such singers have missed wait for the backlog of an earlier one.
+  EXPECT_KNOWN_ISSUE("MISS-166", EXPECT_EQ(failures, ""));
+  EXPECT_THAT(failures, testing::MatchesRegex(
+                            "  all_saved \\(2 violations\\)[^\n]* was not finished [^\n]*\n"));
 }
 
 TEST(SlowRandomFaultsTest, ArchiveFaultsLoseNoFrame) {

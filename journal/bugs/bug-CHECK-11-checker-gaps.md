@@ -48,3 +48,9 @@ The harmonics are periodic, so they can refute an offset but cannot measure one.
 members stay, and send live audio, while the take is writable. The take waits for singers whose links are congested, and this link, which is below the
 supported 60 kbit/s, leaves almost nothing for the original frames. Over seven seeds, 3,251 of 3,837 frames were saved by the end of the run before those changes, and 3,192 after them,
 with more in three seeds and fewer in four. At 60 kbit/s, three seeds saved every frame on both sides.
+
+## Outcome
+
+The rules for markers above excused a marker that fails to decode, which the promise forbids. They are [removed](../strict-checks.md#four-checks-that-had-become-looser-than-at-3f11dee7), and so is the wait for earlier takes.
+What is open is the opposite error: aligned audio of a reduced bitrate fails `alignment`. `SlowReducedBitrateTest.AlignedMixesPassAlignment` is the expected failure.
+A fix needs a marker that survives 32 bytes a frame.
