@@ -56,3 +56,5 @@ In `etcd-commit-timeouts`, 620 checks of commands failed, the first for a reject
 | `etcd-member-wipe` | 1,221 | 0 | 0 | 0.000% | 547 | 1.20% | Passed |
 | `mixer-and-standby-kill` | 2,465 | 337 | 95 | 0.050% | 1,449 | 19.22% | Failed `command_order`, `admission` |
 | `mixer-and-etcd-leader-kill` | 2,470 | 172 | 90 | 0.002% | 606 | 14.10% | Passed |
+
+This is a record of runs and not a reproducible bug, so the known issues no longer list it.

@@ -42,3 +42,5 @@ The seeds, the shared link and the simulated overload of mixers ran on 1791ec25,
 ## Later
 
 [control-plane-overload.md](../control-plane-overload.md) has the overloads that no longer collapse, and the one that does: mixers that are short of CPU time.
+
+The known issues list that as [MISS-13](bug-MISS-13-starved-control-thread.md). Its test shows the late commands; the collapse needs 40,000 rooms, and only the benchmark shows it.

@@ -1,4 +1,4 @@
-# HANG-23: with one store down, restarting a second stops their groups (open)
+# HANG-23: with one store down, restarting a second stops their groups (promise withdrawn)
 
 **Found by.** The developers, by reading the code. [The other half](bug-HANG-23-control-plane-overload.md) of this id is the control plane's.
 

@@ -1,4 +1,4 @@
-# HANG-39: under an unconfirmed map, a restart blocked takes for good (partly fixed)
+# HANG-39: under an unconfirmed map, a restart blocked takes for good (fixed)
 
 **Found by.** An independent tester, operator's tools.
 

@@ -1,4 +1,4 @@
-# HANG-49: a rejoin does not finish beside a member of the lost etcd (open)
+# HANG-49: a rejoin does not finish beside a member of the lost etcd (fixed)
 
 **Found by.** An independent tester, operator's tools.
 

@@ -1,4 +1,4 @@
-# MISS-62: one slow store delays saves by a commit to etcd (open)
+# MISS-62: one slow store delays saves by a commit to etcd (fixed)
 
 **Found by.** An independent tester, take store.
 

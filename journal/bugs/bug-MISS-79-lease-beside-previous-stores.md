@@ -1,4 +1,4 @@
-# MISS-79: upgraded mixers count stores of f00763d as down (open)
+# MISS-79: upgraded mixers count stores of f00763d as down (fixed)
 
 **Found by.** An independent tester of the fixes, mixer.
 

@@ -1,4 +1,4 @@
-# WRONG-25: a seek is announced after its position (partly fixed)
+# WRONG-25: a seek is announced after its position (now a reported limit)
 
 **Found by.** Seen in a rehearsal of a power cut; shown by an independent tester, known bugs
 

@@ -1,4 +1,4 @@
-# WRONG-61: the previous libcuckoo reports a loss for a newer app's spool (partly fixed)
+# WRONG-61: the previous libcuckoo reports a loss for a newer app's spool (no longer supported)
 
 **Found by.** An independent tester of the fixes, client.
 

@@ -1,4 +1,4 @@
-# WRONG-77: a restarted coordinator reports no takeovers (partly fixed)
+# WRONG-77: a restarted coordinator reports no takeovers (fixed)
 
 **Found by.** An independent tester, coordinator and etcd.
 

@@ -1,4 +1,4 @@
-# WRONG-95: a take's first revision was announced as `take_revised` (partly fixed)
+# WRONG-95: a take's first revision was announced as `take_revised` (fixed)
 
 **Found by.** An independent tester of the take store's fixes.
 
