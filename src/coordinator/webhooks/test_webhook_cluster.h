@@ -75,15 +75,16 @@ class TestWebhookClient final : public http::Client {
                     TestReceiver& receiver)
       : network_(network), process_(process), receiver_(receiver) {}
 
-  Future<Result<http::Response>> send_request(std::string /*origin*/, http::Request request,
+  Future<Result<http::Response>> send_request(std::string origin, http::Request request,
                                               Duration timeout) override {
+    ADD_FAILURE() << "send_request() buffers a body of up to 1 GiB";
+    return open_stream(origin, request, timeout, timeout);
+  }
+  Future<Result<http::Response>> open_stream(std::string /*origin*/, http::Request request,
+                                             Duration timeout, Duration /*read_timeout*/) override {
     return network_.call<http::Response>(
         process_, &receiver_.process, timeout,
         [receiver = &receiver_, request] { return receiver->serve_request(request); });
-  }
-  Future<Result<http::Response>> open_stream(std::string origin, http::Request request,
-                                             Duration timeout, Duration /*read_timeout*/) override {
-    return send_request(origin, request, timeout);
   }
 
  private:

@@ -15,8 +15,23 @@ constexpr Duration kMinWebhookRetryDelay = 1s;
 constexpr uint32_t kMaxRetryAfterSeconds = 600;
 constexpr Duration kWebhookLogInterval = 60s;
 constexpr size_t kWebhookPageEventCount = 1000;
+constexpr size_t kMaxDiscardedBodyBytes = 64 << 10;
+constexpr Duration kDiscardTimeout = 1s;
 
 bool is_overload_status(int status) { return status == 429 || (status >= 502 && status <= 504); }
+
+/// Only the headers of a response count. A short body is read so that its connection can be reused;
+/// any other closes the connection.
+Future<> discard_body(const Scheduler& scheduler, http::BodyReader read_part) {
+  const Time deadline = scheduler.now() + kDiscardTimeout;
+  for (size_t byte_count = 0;
+       read_part && byte_count < kMaxDiscardedBodyBytes && scheduler.now() < deadline;) {
+    const Result<std::string> part = co_await read_part();
+    if (!part || part->empty()) break;
+    byte_count += part->size();
+  }
+  co_return Unit();
+}
 
 }  // namespace
 
@@ -200,8 +215,9 @@ Detached WebhookSender::report_gap(SessionPointer session) {
 Future<bool> WebhookSender::send_message(SessionPointer session, WebhookMessage message) {
   const http::Request request =
       make_webhook_request(endpoint_, std::move(message), scheduler_.get_wall_time());
-  const Result<http::Response> response =
-      co_await endpoint_.client->send_request(endpoint_.origin, request, kRequestTimeout);
+  Result<http::Response> response = co_await endpoint_.client->open_stream(
+      endpoint_.origin, request, kRequestTimeout, kDiscardTimeout);
+  if (response) co_await discard_body(scheduler_, std::exchange(response->body_reader, nullptr));
   if (response) session->no_response_time.reset();
   if (!response && !session->no_response_time) session->no_response_time = scheduler_.now();
   size_t& limit = session->concurrency_limit;

@@ -59,6 +59,21 @@ TEST_F(WebhookTest, RedirectIsAFailure) {
   EXPECT_EQ(read_metric(find_sender_index(), "deliveries_total"), 0);
 }
 
+TEST_F(WebhookTest, EndlessResponseBodyIsCutAndTheEventIsDelivered) {
+  restart_nodes();
+  size_t read_bytes = 0;
+  receiver_.make_response = [&](RoomId) {
+    return http::Response{.body_reader = [&] {
+      read_bytes += 1024;
+      return make_ready_future<Result<std::string>>(std::string(1024, 'x'));
+    }};
+  };
+  add_events({1});
+  world_.run_for(10s);
+  EXPECT_EQ(read_bytes, 64 << 10);
+  EXPECT_EQ(read_metric(find_sender_index(), "deliveries_total"), 1);
+}
+
 TEST_F(WebhookTest, RetryAfterPausesTheEndpoint) {
   restart_nodes();
   receiver_.make_response = [](RoomId) { return http::Response{429, {{"retry-after", "100"}}}; };
