@@ -120,9 +120,11 @@ Future<Result<std::vector<IndexEntry>>> ArchiveReader::list_index(std::string us
   co_return entries;
 }
 
-Future<Result<std::string>> ArchiveReader::read_object(std::string key) {
-  Result<std::string> content = co_await bucket_.get_object(key);
-  if (content.has_error(ErrorCode::kNotFound))
+Future<Result<std::string>> ArchiveReader::read_object(std::string key,
+                                                       std::optional<objects::ObjectRange> range) {
+  Result<std::string> content = co_await bucket_.get_object(key, range);
+  if (content.has_error(ErrorCode::kNotFound) ||
+      (range && content.has_error(ErrorCode::kInvalidArgument)))
     co_return Error{ErrorCode::kDataLoss, content.error().message};
   if (!content) co_return to_unavailable(content.error());
   co_return std::move(content);
@@ -169,6 +171,27 @@ Future<Result<pb::StemPage>> ArchiveReader::read_part(TakeId take_id, std::strin
   const Result<std::string> content = co_await read_file(take_id, file);
   if (!content) co_return content.error();
   std::optional<pb::StemPage> frames = parse_stem_part(*content);
+  if (!frames) co_return make_corruption_error(take_id, file);
+  co_return std::move(*frames);
+}
+
+Future<Result<pb::PartIndex>> ArchiveReader::read_part_index(TakeId take_id, std::string file) {
+  const std::string index_file = make_part_index_file(file);
+  const Result<std::string> content = co_await read_object(make_take_prefix(take_id) + index_file);
+  if (!content) co_return content.error();
+  std::optional<pb::PartIndex> index = parse_part_index(file, *content);
+  if (!index) co_return make_corruption_error(take_id, index_file);
+  co_return std::move(*index);
+}
+
+Future<Result<pb::StemPage>> ArchiveReader::read_part_blocks(TakeId take_id, std::string file,
+                                                             pb::PartIndex index, Stamp first_stamp,
+                                                             int frame_count) {
+  const BlockRange blocks = find_part_blocks(index, first_stamp, frame_count);
+  const Result<std::string> bytes =
+      co_await read_object(make_take_prefix(take_id) + file, blocks.bytes);
+  if (!bytes) co_return bytes.error();
+  std::optional<pb::StemPage> frames = parse_part_blocks(index, blocks, *bytes);
   if (!frames) co_return make_corruption_error(take_id, file);
   co_return std::move(*frames);
 }

@@ -2,6 +2,7 @@
 
 #include "archive/archive.pb.h"
 #include "archive/layout.h"
+#include "base/frame.h"
 #include "objects/object_store.h"
 
 namespace cuckoo::archive {
@@ -45,6 +46,12 @@ class ArchiveReader {
   /// Leaves out the members that `listing` or the revision erases.
   Future<Result<Revision>> read_revision(TakeListing listing, uint32_t number);
   Future<Result<pb::StemPage>> read_part(TakeId take_id, std::string file);
+  /// `file` is the part's.
+  Future<Result<pb::PartIndex>> read_part_index(TakeId take_id, std::string file);
+  /// Reads only the blocks that find_part_blocks() returns for these arguments.
+  Future<Result<pb::StemPage>> read_part_blocks(TakeId take_id, std::string file,
+                                                pb::PartIndex index, Stamp first_stamp,
+                                                int frame_count);
 
   Future<Status> verify_stem(TakeId take_id, pb::ArchivedMember member);
   /// Reads every revision with all of its audio, and checks each stem's hash and the newest
@@ -52,7 +59,8 @@ class ArchiveReader {
   Future<Result<std::map<uint32_t, pb::Manifest>>> verify_take(TakeListing listing);
 
  private:
-  Future<Result<std::string>> read_object(std::string key);
+  Future<Result<std::string>> read_object(std::string key,
+                                          std::optional<objects::ObjectRange> range = {});
   Future<Result<std::string>> read_file(TakeId take_id, std::string file);
 
   objects::ObjectStore& bucket_;

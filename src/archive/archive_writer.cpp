@@ -21,17 +21,23 @@ Future<Status> ArchiveWriter::write_index_entries(std::set<IndexEntry> entries) 
   return put_empty_objects(std::move(keys));
 }
 
+Future<Status> ArchiveWriter::write_file(TakeListing& listing, std::string file,
+                                         std::string content, std::string sha256) {
+  if (listing.files.contains(file)) co_return Status();
+  const Status status = co_await bucket_.put_object(make_take_prefix(listing.take_id) + file,
+                                                    std::move(content), sha256);
+  if (status) listing.add_file(file);
+  co_return status;
+}
+
 Future<Result<std::string>> ArchiveWriter::write_member_file(TakeListing& listing,
                                                              MemberId member_id,
                                                              std::string content,
                                                              std::string extension) {
   const std::string sha256 = objects::hash_content(content);
   const std::string file = make_member_file(member_id, sha256, extension);
-  if (listing.files.contains(file)) co_return file;
-  const Status status = co_await bucket_.put_object(make_take_prefix(listing.take_id) + file,
-                                                    std::move(content), sha256);
+  const Status status = co_await write_file(listing, file, std::move(content), sha256);
   if (!status) co_return status.error();
-  listing.add_file(file);
   co_return file;
 }
 
@@ -43,9 +49,16 @@ Future<Status> ArchiveWriter::write_parts(TakeListing& listing, pb::ArchivedMemb
   while (remaining_frames.size() >= (is_last ? 1 : kMaxPartFrames)) {
     const auto part_frames =
         remaining_frames.first(std::min<size_t>(remaining_frames.size(), kMaxPartFrames));
-    const Result<std::string> file = co_await write_member_file(
-        listing, member.stem().member_id(), encode_stem_part(part_frames), "opus");
+    EncodedPart encoded = encode_stem_part(part_frames);
+    const Result<std::string> file = co_await write_member_file(listing, member.stem().member_id(),
+                                                                std::move(encoded.content), "opus");
     if (!file) co_return file.error();
+    // Only long takes are sampled, so the stem of one song does not pay for this request.
+    if (part_frames.size() == kMaxPartFrames || !member.parts().empty()) {
+      const Status status = co_await write_file(listing, make_part_index_file(*file),
+                                                encode_part_index(*file, encoded.index), "");
+      if (!status) co_return status;
+    }
     pb::ArchivedMember::Part& part = *member.add_parts();
     part.set_file(*file);
     part.mutable_last_position()->set_segment(part_frames.back().stamp.segment);

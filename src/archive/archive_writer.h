@@ -29,6 +29,9 @@ class ArchiveWriter {
   Future<Result<TakeListing>> remove_data(TakeListing removals, std::set<IndexEntry> entries = {});
 
  private:
+  /// `sha256` is as for ObjectStore::put_object().
+  Future<Status> write_file(TakeListing& listing, std::string file, std::string content,
+                            std::string sha256);
   Future<Result<std::string>> write_member_file(TakeListing& listing, MemberId member_id,
                                                 std::string content, std::string extension);
   /// Returns the index entries that the masked documents of `listing` reveal.

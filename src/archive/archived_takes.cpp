@@ -17,6 +17,8 @@ namespace {
 constexpr int kListingAttemptCount = 4;
 /// Each revision stores the changed parts of a stem again. A five-minute stem takes 10 uploads.
 constexpr size_t kMaxRevisionsBeforeRefusal = 256;
+/// A longer read is usually one of a sequence, for which a whole part needs fewer requests.
+constexpr int kMaxRangedFrameCount = 1600;
 
 /// A position that `stored` has keeps its frame. Of two added ones, the one that sorts first
 /// counts.
@@ -64,6 +66,7 @@ ArchivedTakes::ArchivedTakes(Environment environment, objects::ObjectStore& buck
       writer_(environment.scheduler, bucket),
       revisions_(environment.scheduler, [](const RevisionPointer&) { return 0; }),
       parts_(environment.scheduler, [](const auto& part) { return part->payloads().size(); }),
+      part_indexes_(environment.scheduler, [](const pb::PartIndex&) { return 0; }),
       annotations_(environment.scheduler, [](const pb::TakeAnnotations&) { return 0; }) {}
 
 Future<Result<TakeListing>> ArchivedTakes::list_take(pb::TakeState state) {
@@ -145,24 +148,49 @@ Future<Result<ArchivedTakes::RevisionPointer>> ArchivedTakes::get_revision(pb::T
   });
 }
 
-Future<Result<pb::StemPage>> ArchivedTakes::read_frames(TakeId take_id, pb::ArchivedMember member,
-                                                        Stamp first_stamp, int max_frame_count) {
-  using PartPointer = std::shared_ptr<const pb::StemPage>;
-  const auto read_part = [](Future<Result<pb::StemPage>> read) -> Future<Result<PartPointer>> {
+Future<Result<ArchivedTakes::PartPointer>> ArchivedTakes::load_part(const TakeListing& listing,
+                                                                    std::string file,
+                                                                    Stamp first_stamp,
+                                                                    int64_t frame_count) {
+  const auto share_frames = [](Future<Result<pb::StemPage>> read) -> Future<Result<PartPointer>> {
     Result<pb::StemPage> frames = co_await read;
     if (!frames) co_return frames.error();
     co_return std::make_shared<const pb::StemPage>(std::move(*frames));
   };
+  const TakeId take_id = listing.take_id;
+  const std::string key = make_take_prefix(take_id) + file;
+  if (frame_count <= kMaxRangedFrameCount && !parts_.contains_key(key) &&
+      listing.files.contains(make_part_index_file(file))) {
+    Future<Result<pb::PartIndex>> index_read = part_indexes_.get_or_render(
+        key, [] { return false; },
+        [&](const auto&) { return reader_.read_part_index(take_id, file); });
+    Result<pb::PartIndex> index = co_await index_read;
+    Future<Result<PartPointer>> blocks_read =
+        index ? share_frames(reader_.read_part_blocks(take_id, file, std::move(*index), first_stamp,
+                                                      static_cast<int>(frame_count)))
+              : make_ready_future<Result<PartPointer>>(index.error());
+    Result<PartPointer> frames = co_await blocks_read;
+    // The part can be intact although its index is not.
+    if (!frames.has_error(ErrorCode::kDataLoss)) co_return std::move(frames);
+  }
+  Future<Result<PartPointer>> part_read = parts_.get_or_render(
+      key, [] { return false; },
+      [&](const auto&) { return share_frames(reader_.read_part(take_id, file)); });
+  co_return co_await part_read;
+}
+
+Future<Result<pb::StemPage>> ArchivedTakes::read_frames(TakeListing listing,
+                                                        pb::ArchivedMember member,
+                                                        Stamp first_stamp, int max_frame_count) {
   pb::StemPage page;
   for (const pb::ArchivedMember::Part& part : member.parts()) {
     if (Stamp{part.last_position().segment(), part.last_position().frame_index()} < first_stamp)
       continue;
     page.set_has_more(page.segments_size() == max_frame_count);
     if (page.has_more()) break;
-    Future<Result<PartPointer>> read = parts_.get_or_render(
-        make_take_prefix(take_id) + part.file(), [] { return false; },
-        [&](const auto&) { return read_part(reader_.read_part(take_id, part.file())); });
-    const Result<PartPointer> frames = co_await read;
+    // One further frame decides `has_more`.
+    const Result<PartPointer> frames = co_await load_part(
+        listing, part.file(), first_stamp, int64_t{max_frame_count} - page.segments_size() + 1);
     if (!frames) co_return frames.error();
     for (const store::StemFrame& frame : store::list_stem_frames(**frames)) {
       if (frame.stamp < first_stamp) continue;
@@ -184,7 +212,7 @@ Future<Result<pb::StemPage>> ArchivedTakes::read_stem(pb::TakeState state,
       co_return store::make_no_stem_error(listing.take_id, request.member_id());
     const Stamp first_stamp{request.first_segment(), request.first_frame_index()};
     const int max_frame_count = std::clamp(request.max_frame_count(), 1U, store::kMaxFramesPerPage);
-    co_return co_await read_frames(listing.take_id, *member, first_stamp, max_frame_count);
+    co_return co_await read_frames(listing, *member, first_stamp, max_frame_count);
   };
   co_return co_await retry_with_listing<pb::StemPage>(state, attempt);
 }
@@ -198,7 +226,7 @@ Future<Status> ArchivedTakes::revise_take(TakeListing listing, pb::Participant p
   const pb::ArchivedMember* base_member = (*base)->find_member(member_id);
   // An erasure could miss a new member, whose index entry it has not seen.
   if (base_member == nullptr) co_return store::make_erased_member_error(take_id, member_id);
-  const Result<pb::StemPage> stored = co_await read_frames(take_id, *base_member, {}, INT_MAX);
+  const Result<pb::StemPage> stored = co_await read_frames(listing, *base_member, {}, INT_MAX);
   if (!stored) co_return stored.error();
   frames = merge_frames(*stored, frames);
 

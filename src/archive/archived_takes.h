@@ -26,13 +26,18 @@ class ArchivedTakes {
   Future<Status> add_to_take(pb::TakeState state, pb::Participant participant, pb::StemPage frames);
 
  private:
+  using PartPointer = std::shared_ptr<const pb::StemPage>;
+
   /// Repeats `attempt` after kDataLoss, which a concurrent removal or a corrupt transfer can cause,
   /// and after kConflict.
   template <typename T>
   Future<Result<T>> retry_with_listing(pb::TakeState state,
                                        std::function<Future<Result<T>>(TakeListing)> attempt);
   Future<Result<RevisionPointer>> load_revision(TakeListing listing, uint32_t number);
-  Future<Result<pb::StemPage>> read_frames(TakeId take_id, pb::ArchivedMember member,
+  /// Returns frames of the part `file`, among them its first `frame_count` from `first_stamp` on.
+  Future<Result<PartPointer>> load_part(const TakeListing& listing, std::string file,
+                                        Stamp first_stamp, int64_t frame_count);
+  Future<Result<pb::StemPage>> read_frames(TakeListing listing, pb::ArchivedMember member,
                                            Stamp first_stamp, int max_frame_count);
   Future<Status> revise_take(TakeListing listing, pb::Participant participant, pb::StemPage frames);
 
@@ -42,7 +47,8 @@ class ArchivedTakes {
   ArchiveReader reader_;
   ArchiveWriter writer_;
   coordinator::RenderCache<RevisionPointer> revisions_;
-  coordinator::RenderCache<std::shared_ptr<const pb::StemPage>> parts_;
+  coordinator::RenderCache<PartPointer> parts_;
+  coordinator::RenderCache<pb::PartIndex> part_indexes_;
   coordinator::RenderCache<pb::TakeAnnotations> annotations_;
 };
 

@@ -76,6 +76,8 @@ std::string make_member_file(MemberId member_id, std::string_view sha256,
   return fmt::format("member-{}-{}.{}", member_id, sha256, extension);
 }
 
+std::string make_part_index_file(const std::string& part_file) { return part_file + ".index"; }
+
 bool matches_member_file(const std::string& file, std::string_view content) {
   return file.find("-" + objects::hash_content(content) + ".") != std::string::npos;
 }

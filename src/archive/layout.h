@@ -32,6 +32,8 @@ std::string make_annotations_file(uint32_t number);
 /// `sha256` is objects::hash_content() of the file.
 std::string make_member_file(MemberId member_id, std::string_view sha256,
                              std::string_view extension);
+/// `part_file` is from make_member_file(), and parse_member_file() accepts the result too.
+std::string make_part_index_file(const std::string& part_file);
 bool matches_member_file(const std::string& file, std::string_view content);
 /// Returns nothing unless `file` is from make_member_file().
 std::optional<MemberId> parse_member_file(std::string_view file);

@@ -5,7 +5,7 @@
 #include "base/check.h"
 #include "coordinator/export/ogg_opus_stream.h"
 
-// The input is a key, a document, an Ogg file, and the positions in a well-formed one.
+// The input is a key, a document, an Ogg file, its index, and the positions in a well-formed one.
 extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   using namespace cuckoo;
   using namespace cuckoo::archive;
@@ -23,6 +23,8 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   parse_document(text, member);
 
   parse_stem_part(text);
+  if (const auto index = parse_part_index("part", objects::hash_content("part" + text) + text))
+    parse_part_blocks(*index, find_part_blocks(*index, {1, 60}, 100), text);
   exporting::OggOpusStream stream(1, 3 * kFrameSamples - 1, "CUCKOO_POSITIONS=" + text);
   for (const char* payload : {"a", "", "c"}) stream.append_packet(payload);
   if (const auto frames = parse_stem_part(stream.take_pages()))

@@ -32,6 +32,8 @@ class RenderCache {
     return renderings_.join_or_render(key, std::move(is_abandoned), render);
   }
 
+  [[nodiscard]] bool contains_key(const std::string& key) const { return entries_.contains(key); }
+
  private:
   struct Entry {
     T value;

@@ -28,6 +28,8 @@ class OggOpusStream {
   void reserve_bytes(size_t byte_count) { pages_.reserve(pages_.size() + byte_count); }
   void append_packet(std::string_view packet);
 
+  /// Of the pages that take_pages() would return.
+  [[nodiscard]] size_t get_byte_count() const { return pages_.size(); }
   /// Returns the pages completed since the previous call.
   std::string take_pages();
 
