@@ -120,6 +120,13 @@ Detached CachedFile::produce_chunk(uint32_t chunk, std::shared_ptr<Demand> deman
     finish_chunk(chunk, *demand, std::move(bytes));
     co_return;
   }
+  if (source_.prepare_chunk) {
+    const Status status = co_await source_.prepare_chunk(chunk);
+    if (!status) {
+      if (!std::exchange(demand->is_claimed, true)) finish_chunk(chunk, *demand, status.error());
+      co_return;
+    }
+  }
   co_await renderer_lock_.acquire_permit(std::nullopt, rank);
   co_await queue_.acquire_render_permit(rank);
   const auto release_permits = [this, rank] {

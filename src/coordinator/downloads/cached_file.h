@@ -23,6 +23,8 @@ struct FileSource {
   exporting::FileLayout layout;
   std::shared_ptr<exporting::FileRenderer> renderer;
   std::function<Future<Result<std::string>>(uint32_t chunk)> fetch_chunk;
+  /// Optional. Awaited before a chunk takes a worker.
+  std::function<Future<Status>(uint32_t chunk)> prepare_chunk;
 };
 
 /// A file that all its readers share. Each chunk is produced once, when it is first needed, and

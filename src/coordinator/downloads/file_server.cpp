@@ -9,6 +9,8 @@ namespace {
 
 /// A download holds one part in memory.
 constexpr uint64_t kPartBytes = 128 << 10;
+/// Of a file whose size is not known yet.
+constexpr ByteRange kWholeFile{0, UINT64_MAX};
 
 http::Response make_range_refusal(uint64_t size, const std::string& etag) {
   http::Response response = api::make_error_response(
@@ -17,6 +19,16 @@ http::Response make_range_refusal(uint64_t size, const std::string& etag) {
   response.headers["etag"] = etag;
   response.headers["content-range"] = fmt::format("bytes */{}", size);
   return response;
+}
+
+/// Waits until the last byte of `range` is rendered, or the size of `file` is known.
+Future<Status> wait_for_range(FilePointer file, ByteRange range) {
+  constexpr uint64_t kMaxUrgentEnd = 1 << 20;
+  // Safari asks for these two bytes only to learn the size.
+  if (range == ByteRange{0, 2}) range = kWholeFile;
+  const Result<std::string> last_byte = co_await file->read_part(
+      range.end - 1, 1, RenderQueue::kUrgentRank + (range.end > kMaxUrgentEnd ? 1 : 0));
+  co_return last_byte ? Status() : last_byte.error();
 }
 
 }  // namespace
@@ -40,24 +52,29 @@ ApiReply FileServer::send_file(const http::Request& request, FilePointer file,
     range_header.clear();
   if (request.method != "POST") headers["accept-ranges"] = "bytes";
   const bool has_body = request.method != "HEAD";
-  if (!file->get_size() && !range_header.empty() && range_header != "bytes=0-") {
-    const Status status = co_await file->produce_all_chunks(RenderQueue::kUrgentRank + 1);
+  std::optional<ByteRange> range = parse_byte_range(range_header, kWholeFile.end);
+  if (!file->get_size() && range && *range != kWholeFile) {
+    const Status status = co_await wait_for_range(file, *range);
     if (!status) co_return status.error();
   }
-
-  const auto transfer = std::make_shared<Transfer>(
-      Transfer{file, std::move(permit), std::move(guard), {0, UINT64_MAX}});
-  http::Response response;
-  if (const std::optional<uint64_t> size = file->get_size()) {
-    const std::optional<ByteRange> range = parse_byte_range(range_header, *size);
+  const std::optional<uint64_t> size = file->get_size();
+  if (size) {
+    range = parse_byte_range(range_header, *size);
     if (range && range->begin == range->end) co_return make_range_refusal(*size, headers["etag"]);
-    if (range) {
-      response.status = 206;
-      headers["content-range"] = fmt::format("bytes {}-{}/{}", range->begin, range->end - 1, *size);
-    }
-    transfer->remaining = range.value_or(ByteRange{0, *size});
-    headers["content-length"] = std::to_string(transfer->remaining.end - transfer->remaining.begin);
+  } else if (range == kWholeFile) {
+    range.reset();
   }
+
+  const ByteRange body = range.value_or(ByteRange{0, size.value_or(kWholeFile.end)});
+  const auto transfer =
+      std::make_shared<Transfer>(Transfer{file, std::move(permit), std::move(guard), body});
+  http::Response response;
+  if (range) {
+    response.status = 206;
+    headers["content-range"] = fmt::format("bytes {}-{}/{}", range->begin, range->end - 1,
+                                           size ? std::to_string(*size) : "*");
+  }
+  if (body != kWholeFile) headers["content-length"] = std::to_string(body.end - body.begin);
   if (has_body) {
     Result<std::string> part = co_await read_next_part(transfer);
     if (!part) co_return part.error();

@@ -1,6 +1,6 @@
 #include "coordinator/downloads/rendition_api.h"
 
-#include <fmt/core.h>
+#include <fmt/format.h>
 
 #include "base/log.h"
 #include "coordinator/downloads/kept_file_keys.h"
@@ -188,8 +188,12 @@ Future<Result<FilePointer>> RenditionApi::start_rendering(Subject subject) {
           ? renditions::open_rendition_file(*rendition, *subject.format)
           : make_description_renderer((*rendition)->description, subject.version);
   if (!renderer) co_return renderer.error();
-  const FilePointer file =
-      server_.get_cache().create_file(FileSource{(*renderer)->get_layout(), *renderer});
+  FileSource source{(*renderer)->get_layout(), *renderer};
+  if (subject.format != nullptr) {
+    source.prepare_chunk = std::bind_front(&RenditionApi::prepare_chunk, this, subject.id.take_id,
+                                           *rendition, source.layout.chunk_count);
+  }
+  const FilePointer file = server_.get_cache().create_file(std::move(source));
   // FLAC is no larger than WAV.
   if (file->get_size().value_or(4 * (*rendition)->plan.sample_count) <= kMaxKeptBytes)
     finish_and_keep(subject.id, file, *permit);
@@ -212,6 +216,24 @@ Future<Result<RenditionApi::RenditionPointer>> RenditionApi::plan_rendition(Subj
   Result<renditions::Rendition> rendition = co_await pending_rendition;
   if (!rendition) co_return rendition.error();
   co_return std::make_shared<const renditions::Rendition>(std::move(*rendition));
+}
+
+Future<Status> RenditionApi::prepare_chunk(TakeId take_id, const RenditionPointer& rendition,
+                                           uint32_t chunk_count, uint32_t chunk) {
+  // The last chunk can be shorter than the others, and an encoder reads beyond its chunk.
+  constexpr int64_t kMarginSamples = kSampleRate;
+  const int64_t sample_count = rendition->plan.sample_count;
+  const int64_t first = sample_count * chunk / chunk_count - kMarginSamples;
+  const int64_t end = sample_count * (chunk + 1) / std::max(chunk_count - 1, 1U) + kMarginSamples;
+  if (!rendition->needs_middle_plan(first, end - first) || rendition->middle_plan->is_ready())
+    return make_ready_future(Status());
+  const auto compute_plan = [rendition] {
+    const Result<renditions::MixPlan> plan = rendition->middle_plan->get_plan();
+    return plan ? Status() : plan.error();
+  };
+  return middle_plans_.join_or_render(
+      fmt::to_string(fmt::ptr(rendition.get())), is_never_abandoned,
+      [&](const AbandonmentCheck&) { return queue_.run_long_task<Status>(take_id, compute_plan); });
 }
 
 Detached RenditionApi::finish_and_keep(KeptFileId id, FilePointer file,

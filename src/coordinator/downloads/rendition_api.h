@@ -44,6 +44,9 @@ class RenditionApi {
   Future<Result<FilePointer>> open_file(Subject subject);
   Future<Result<FilePointer>> start_rendering(Subject subject);
   Future<Result<RenditionPointer>> plan_rendition(Subject subject);
+  /// Computes the middle plan as one long task if `chunk` needs it, so that no other worker waits.
+  Future<Status> prepare_chunk(TakeId take_id, const RenditionPointer& rendition,
+                               uint32_t chunk_count, uint32_t chunk);
   Detached finish_and_keep(KeptFileId id, FilePointer file, DownloadLimiter::Permit permit);
 
   TakeReader& reader_;
@@ -53,6 +56,8 @@ class RenditionApi {
   std::optional<KeptFiles> kept_files_;
   /// By version.
   RenderCache<RenditionPointer> plans_;
+  /// By the address of the rendition, which keeps the result.
+  SharedRenderings<Unit> middle_plans_{[](const std::string&, const Unit&) {}};
   std::optional<std::string> identity_;
   SharedRenderings<std::string> identity_computations_{
       [this](const std::string&, const std::string& identity) { identity_ = identity; }};

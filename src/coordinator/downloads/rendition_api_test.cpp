@@ -8,6 +8,7 @@
 #include "coordinator/downloads/test_workers.h"
 #include "coordinator/export/flac_writer.h"
 #include "coordinator/test_cluster.h"
+#include "tests/known_issue.h"
 
 namespace cuckoo::coordinator {
 namespace {
@@ -21,14 +22,14 @@ class ThreadedRenditionApiTest : public testing::Test {
   static constexpr uint32_t kFrameCount = 600;
   static constexpr std::string_view kSongId = "0123456789abcdef";
 
-  ThreadedRenditionApiTest() {
-    pb::TakeDescription description = store::make_description(kTakeId, kFrameCount);
+  explicit ThreadedRenditionApiTest(uint32_t frame_count = kFrameCount) {
+    pb::TakeDescription description = store::make_description(kTakeId, frame_count);
     description.mutable_song()->set_id(std::string(kSongId));
     for (const pb::Participant& participant : description.participants()) {
       const auto packets =
           audio::encode_stream(audio::synthesize_voice(participant.member_id(), 100, 0.3F),
                                {.prediction_disabled = true});
-      for (uint32_t first = 0; first < kFrameCount; first += packets.size()) {
+      for (uint32_t first = 0; first < frame_count; first += packets.size()) {
         store::TakeAddition addition{kTakeId, participant};
         for (uint32_t index = 0; index < packets.size(); ++index)
           addition.frames.push_back(
@@ -172,6 +173,36 @@ TEST_F(ThreadedRenditionApiTest, AHundredListenersCostOneRenderingInEveryFormat)
     }
     EXPECT_EQ(get_metric(0, "rendered_chunks_total") - chunk_count, 3);
   }
+}
+
+/// Seven minutes, so its levels are first sampled.
+class ThreadedLongRenditionApiTest : public ThreadedRenditionApiTest {
+ protected:
+  ThreadedLongRenditionApiTest() : ThreadedRenditionApiTest(21'000) {}
+};
+
+TEST_F(ThreadedLongRenditionApiTest, AColdFlacAnswersARangeWithAnEndBeforeItIsRendered) {
+  http::Response stream = wait_for(start_request(0, "GET", "/rendition?format=flac", "0-"));
+  EXPECT_EQ(stream.status, 200);
+  http::Response part = get(0, "/rendition?format=flac", "100-65535");
+  EXPECT_EQ(part.status, 206);
+  EXPECT_EQ(part.headers["content-range"], "bytes 100-65535/*");
+  EXPECT_EQ(part.headers["content-length"], "65436");
+  EXPECT_EQ(part.headers["etag"], stream.headers["etag"]);
+  EXPECT_LT(get_metric(0, "rendered_chunks_total"), 84);
+
+  http::Response probe = get(0, "/rendition?format=flac", "0-1");
+  EXPECT_KNOWN_ISSUE("MISS-92", EXPECT_LT(get_metric(0, "rendered_chunks_total"), 84));
+  const std::string whole = wait_for(read_body(make_ready_future(stream))).body;
+  EXPECT_EQ(probe.headers["content-range"], fmt::format("bytes 0-1/{}", whole.size()));
+  EXPECT_TRUE(part.body == whole.substr(100, 65'436));
+}
+
+TEST_F(ThreadedRenditionApiTest, ARangeThatEndsAfterAColdFlacGetsItsSize) {
+  http::Response response = get(0, "/rendition?format=flac", "10-99999999");
+  const size_t size = 10 + response.body.size();
+  EXPECT_EQ(response.headers["content-range"], fmt::format("bytes 10-{}/{}", size - 1, size));
+  EXPECT_EQ(get(1, "/rendition?format=flac", "99999990-99999999").status, 416);
 }
 
 TEST_F(ThreadedRenditionApiTest, AKeptFileIsServedWithoutAWorkerOnAnyCoordinator) {

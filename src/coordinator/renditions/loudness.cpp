@@ -10,7 +10,6 @@
 namespace cuckoo::renditions {
 namespace {
 
-constexpr double kAbsoluteGateLufs = -70;
 constexpr double kRelativeGate = 0.1;
 
 celt::Spectrum compute_power_weights() {

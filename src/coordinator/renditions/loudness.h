@@ -18,6 +18,8 @@ namespace cuckoo::renditions {
 inline constexpr int kHopFrames = 5;
 inline constexpr int kHopSamples = kHopFrames * kFrameSamples;
 inline constexpr int kBlockHops = 4;
+/// A quieter block does not count in the integrated loudness.
+inline constexpr double kAbsoluteGateLufs = -70;
 
 inline double to_lufs(double power) { return 10 * std::log10(power) - 0.691; }
 inline double to_power(double lufs) { return std::pow(10, (lufs + 0.691) / 10); }

@@ -1,21 +1,12 @@
 #pragma once
 
 #include "coordinator/export/export.h"
-#include "coordinator/renditions/stereo_mixer.h"
-#include "protocol/api/mix.pb.h"
+#include "coordinator/renditions/rendition.h"
 
 namespace cuckoo::renditions {
 
 /// The integrated loudness of every rendition.
 inline constexpr double kTargetLufs = -16;
-
-/// What every format of a take's rendition is rendered from.
-struct Rendition {
-  /// Without its version.
-  api::RenditionDescription description;
-  MixSources sources;
-  MixPlan plan;
-};
 
 /// Measures `take`, and decides what `saved_mix` leaves open. Blocks, for a time that does not grow
 /// with a take's length beyond six minutes.

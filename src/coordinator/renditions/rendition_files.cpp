@@ -57,11 +57,8 @@ Result<RendererPointer> open_rendition_file(std::shared_ptr<const Rendition> ren
                  fmt::format("a rendition is at most {} hours long; save a mix with a trim",
                              kMaxRenditionHours)};
   }
-  return format.create_renderer(
-      [rendition = std::move(rendition)](int64_t first, int64_t count) {
-        return mix_range(rendition->sources, rendition->plan, first, count);
-      },
-      sample_count);
+  return format.create_renderer(std::bind_front(&Rendition::mix_samples, std::move(rendition)),
+                                sample_count);
 }
 
 api::RenditionPeaks reduce_peaks(std::string_view file_bytes, size_t bucket_count) {
@@ -79,14 +76,13 @@ api::RenditionPeaks reduce_peaks(std::string_view file_bytes, size_t bucket_coun
 
 Result<std::string> compute_rendition_identity() {
   // Raise it with any change to the rendered bytes.
-  constexpr int kRenditionVersion = 3;
+  constexpr int kRenditionVersion = 4;
   const Result<std::string> libraries = get_libavcodec_versions();
   if (!libraries) return libraries.error();
   Result<Rendition> probe = plan_rendition(make_probe_take(), {}, std::nullopt);
   if (!probe) return probe.error();
   // 16 bits would hide the last bits of the arithmetic.
-  const Result<Stereo> samples =
-      mix_range(probe->sources, probe->plan, 0, probe->plan.sample_count);
+  const Result<Stereo> samples = probe->mix_samples(0, probe->plan.sample_count);
   if (!samples) return samples.error();
   std::string text =
       fmt::format("{} {} {} {}", kRenditionVersion, exporting::get_renderer_identity(), *libraries,

@@ -5,6 +5,7 @@
 #include <atomic>
 #include <fstream>
 #include <random>
+#include <set>
 #include <sstream>
 
 #include "audio/analysis.h"
@@ -124,7 +125,7 @@ class RenditionTest : public testing::Test {
 
   Stereo mix_all(const std::string& saved_mix = "{}") {
     const auto rendition = plan(saved_mix);
-    return *mix_range(rendition->sources, rendition->plan, 0, rendition->plan.sample_count);
+    return *rendition->mix_samples(0, rendition->plan.sample_count);
   }
 
   /// Renders the chunks backward where the format allows it, and checks their sizes.
@@ -224,6 +225,12 @@ TEST_F(RenditionTest, BalancesVoicesAboveTheBackingAtTheTargetLoudness) {
 TEST_F(RenditionTest, VoicesInUnisonReachTheTargetLoudness) {
   for (int singer = 0; singer < 8; ++singer) add_singer(make_voice(4, -20 - singer));
   EXPECT_NEAR(measure_file(write_file(plan(), "wav")).first, kTargetLufs, 0.5);
+}
+
+TEST_F(RenditionTest, AQuietPassageCountsIfTheRoomNoiseOfALongPauseLowersTheGate) {
+  const Samples stem = add_sound(make_noise(40, -56, 500), 0, make_voice(5, -20));
+  add_singer(add_sound(stem, 5, make_voice(4, -35)));
+  EXPECT_NEAR(measure_file(write_file(plan(), "wav")).first, kTargetLufs, 1);
 }
 
 TEST_F(RenditionTest, BreathRoomNoiseAndAStemOfNoiseAreNotRaised) {
@@ -365,8 +372,89 @@ TEST_F(RenditionTest, ALongTakeIsSampledAndAShortPartIsStillBalanced) {
   const api::Mix& mix = rendition->description.mix();
   EXPECT_NEAR(mix.singers(1).gain_db() - mix.singers(0).gain_db(), 18, 1);
   read_frame_count = 0;
-  EXPECT_TRUE((*open_rendition_file(rendition, **find_audio_format("m4a")))->render_chunk(2000));
+  const RendererPointer renderer = *open_rendition_file(rendition, **find_audio_format("m4a"));
+  for (const uint32_t chunk : {2U, renderer->get_layout().chunk_count - 3})
+    EXPECT_TRUE(renderer->render_chunk(chunk));
+  EXPECT_LT(read_frame_count, 2 * 400);
+  ASSERT_TRUE(rendition->middle_plan->get_plan());
+  read_frame_count = 0;
+  EXPECT_TRUE(renderer->render_chunk(2000));
   EXPECT_LT(read_frame_count, 400);
+}
+
+/// Seven minutes, in which the first singer is 6 dB louder outside the sample, and the second is
+/// silent inside it.
+class SlowUnevenRenditionTest : public RenditionTest {
+ protected:
+  static constexpr uint32_t kCellFrames = 5 * kFramesPerSecond;
+  static constexpr uint32_t kCellCount = 84;
+
+  SlowUnevenRenditionTest() {
+    add_singer(make_voice(5, -26), 0, 0, kCellCount);
+    add_singer(make_noise(5, -70, 500), 0, 0, kCellCount);
+    std::set<uint32_t> sampled_cells;
+    exporting::Take observed_take = take;
+    observed_take.read_frames = [&](const exporting::FrameRange& range) {
+      for (uint32_t offset = 0; offset < range.frame_count; offset += kCellFrames)
+        sampled_cells.insert((range.first_frame_index + offset) / kCellFrames);
+      return take.read_frames(range);
+    };
+    EXPECT_TRUE(plan_rendition(observed_take, {}, std::nullopt));
+    for (const auto& [member_id, level_db] : {std::pair(1U, -20), {2U, -38}}) {
+      const auto unsampled = audio::encode_stream(make_voice(5, level_db, member_id),
+                                                  {.complexity = 2, .prediction_disabled = true});
+      std::vector<audio::Packet>& packets = passes.at({member_id, member_id}).second;
+      const std::vector<audio::Packet> sampled = std::exchange(packets, {});
+      for (uint32_t cell = 0; cell < kCellCount; ++cell)
+        std::ranges::copy(sampled_cells.contains(cell) ? sampled : unsampled,
+                          std::back_inserter(packets));
+    }
+  }
+};
+
+TEST_F(SlowUnevenRenditionTest, ReachesTheTargetLoudnessAndRaisesASingerOutsideTheSample) {
+  const auto rendition = plan();
+  const auto [lufs, peak_db] = measure_file(write_file(rendition, "wav"));
+  EXPECT_NEAR(lufs, kTargetLufs, 0.5);
+  EXPECT_LT(peak_db, -1);
+  const MixPlan middle_plan = *rendition->middle_plan->get_plan();
+  EXPECT_GT(middle_plan.voices[1].gain / middle_plan.voices[0].gain, to_gain(14));
+}
+
+TEST_F(SlowUnevenRenditionTest, TheSamplesDependOnNeitherTheRangeNorAFailedRead) {
+  bool is_down = false;
+  take.read_frames = [&, read_frames = take.read_frames](const exporting::FrameRange& range) {
+    const bool fails = is_down && range.first_frame_index > kCellCount * kCellFrames / 2;
+    return fails ? Error{ErrorCode::kUnavailable, "the stores are down"} : read_frames(range);
+  };
+  const auto rendition = plan();
+  is_down = true;
+  EXPECT_TRUE(
+      rendition->mix_samples(int64_t{30} * kSampleRate, 1).has_error(ErrorCode::kUnavailable));
+  is_down = false;
+  for (const int64_t start_s : {17, 392}) {
+    const Samples expected = plan()->mix_samples(start_s * kSampleRate, 11L * kSampleRate)->left;
+    for (int offset_s = 0; offset_s < 11; ++offset_s) {
+      EXPECT_TRUE(std::ranges::equal(
+          rendition->mix_samples((start_s + offset_s) * kSampleRate, kSampleRate)->left,
+          get_seconds(expected, offset_s, offset_s + 1)))
+          << "at " << start_s + offset_s;
+    }
+  }
+}
+
+TEST_F(RenditionTest, ShortBurstsAreAsLoudAsTheTruePeakLimitAllows) {
+  Samples bursts;
+  for (int beat = 0; beat < 40; ++beat)
+    bursts = add_sound(bursts, 0.25 * beat, make_noise(0.01, -15, 20'000, beat));
+  add_singer(Samples(bursts.size()));
+  set_backing(bursts, bursts);
+  const auto rendition = std::make_shared<Rendition>(*plan());
+  const auto [lufs, peak_db] = measure_file(write_file(rendition, "wav"));
+  EXPECT_LT(lufs, kTargetLufs - 1);
+  EXPECT_NEAR(peak_db, -3, 0.5);
+  rendition->plan.master_gain *= 10;
+  EXPECT_NEAR(measure_file(write_file(rendition, "wav")).first, lufs, 0.5);
 }
 
 TEST_F(RenditionTest, ADamagedTrackIsAnErrorAndNeverOtherAudio) {

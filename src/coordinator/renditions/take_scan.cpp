@@ -14,7 +14,9 @@ namespace {
 /// A take is read in cells of 5 s.
 constexpr uint32_t kCellFrames = 250;
 constexpr size_t kMaxUnsampledCellCount = 72;
-constexpr size_t kSampledCellCount = 48;
+constexpr size_t kSampledCellCount = 32;
+/// At each end of the range, where the rendition is mixed by the sample's levels.
+constexpr size_t kEndCellCount = 4;
 constexpr size_t kMinCellsPerSinger = 6;
 constexpr uint32_t kMaxReadFrames = 2000;
 
@@ -40,11 +42,11 @@ void sample_cells(std::span<const uint32_t> cells, size_t count, std::set<uint32
 struct CellSelection {
   std::set<uint32_t> cells;
   /// The first frame of the first cell that has frames and is not selected.
-  uint32_t first_skipped_index = UINT32_MAX;
+  std::optional<uint32_t> first_skipped_index;
 };
 
 CellSelection select_cells(const exporting::Take& take, FrameSpan range,
-                           uint32_t backing_frame_count) {
+                           uint32_t backing_frame_count, bool allows_sample) {
   const uint32_t frame_count = exporting::get_frame_count(take.description, take.passes.stored);
   if (frame_count <= kMaxUnsampledCellCount * kCellFrames) range = {0, frame_count};
   std::vector<uint32_t> sung_cells;
@@ -62,11 +64,15 @@ CellSelection select_cells(const exporting::Take& take, FrameSpan range,
       backing_cells.push_back(cell);
   }
   CellSelection selection;
-  const bool is_sampled = sung_cells.size() > kMaxUnsampledCellCount;
+  const bool is_sampled = allows_sample && sung_cells.size() > kMaxUnsampledCellCount;
   for (const std::vector<uint32_t>* cells : {&sung_cells, &backing_cells}) {
     sample_cells(*cells,
                  is_sampled ? cells->size() * kSampledCellCount / sung_cells.size() : cells->size(),
                  selection.cells);
+  }
+  if (is_sampled) {
+    selection.cells.insert(sung_cells.begin(), sung_cells.begin() + kEndCellCount);
+    selection.cells.insert(sung_cells.end() - kEndCellCount, sung_cells.end());
   }
   const auto is_selected = [&](uint32_t cell) { return selection.cells.contains(cell); };
   for (const auto& [member_id, cells] : cells_by_singer) {
@@ -90,16 +96,22 @@ Status scan_span(const exporting::Take& take, MemberId member_id, FrameSpan span
   std::ranges::copy(
       exporting::measure_weighted_powers(*packets, frame_indexes, get_power_weights()),
       &stem.powers[first_index]);
-  std::ranges::move(*packets, &stem.packets[first_index * kHopFrames]);
+  if (!stem.packets.empty()) std::ranges::move(*packets, &stem.packets[first_index * kHopFrames]);
   return {};
 }
 
-bool has_phrase(const StemScan& stem, size_t hop_index, PhraseThresholds thresholds) {
-  const std::vector<bool> are_in_phrase =
-      find_phrase_frames(exporting::decode_packets(
-                             std::span(stem.packets).subspan(hop_index * kHopFrames, kHopFrames)),
-                         thresholds);
-  return std::ranges::count(are_in_phrase, true) > 0;
+/// Returns whether a stem's hop with that index in the scan has a phrase.
+using PhraseTest = std::function<Result<bool>(size_t hop_index, PhraseThresholds)>;
+
+PhraseTest make_phrase_test(const exporting::Take& take, const TakeScan& scan, MemberId member_id) {
+  return [&take, &scan, member_id](size_t hop_index, PhraseThresholds thresholds) -> Result<bool> {
+    const uint32_t first = scan.hops[hop_index] * kHopFrames;
+    const auto packets = scan.read_packets(take, member_id, {first, first + kHopFrames});
+    if (!packets) return packets.error();
+    const std::vector<bool> are_in_phrase =
+        find_phrase_frames(exporting::decode_packets(*packets), thresholds);
+    return std::ranges::count(are_in_phrase, true) > 0;
+  };
 }
 
 /// Gates from the loudest blocks down. The standard's one pass would count the room noise of a
@@ -116,7 +128,7 @@ double compute_phrase_power(std::vector<double> block_powers) {
   return power;
 }
 
-bool is_voice(const StemScan& stem, double power) {
+Result<bool> is_voice(const StemScan& stem, double power, const PhraseTest& has_phrase) {
   constexpr size_t kTestedHopCount = 24;
   if (to_lufs(power) < kMinVoiceLufs) return false;
   if (to_lufs(power) > kCertainVoiceLufs) return true;
@@ -126,15 +138,20 @@ bool is_voice(const StemScan& stem, double power) {
   }
   std::set<uint32_t> tested_indexes;
   sample_cells(loud_indexes, kTestedHopCount, tested_indexes);
-  const size_t pitched_count = std::ranges::count_if(tested_indexes, [&](uint32_t index) {
-    return has_phrase(stem, index, {.pitched_power = 0});
-  });
+  size_t pitched_count = 0;
+  for (const uint32_t index : tested_indexes) {
+    const Result<bool> has_pitch = has_phrase(index, {.pitched_power = 0});
+    if (!has_pitch) return has_pitch;
+    pitched_count += *has_pitch ? 1 : 0;
+  }
   return 3 * pitched_count > tested_indexes.size();
 }
 
-void find_voice(std::span<const size_t> blocks, StemScan& stem) {
+Status find_voice(std::span<const size_t> blocks, const PhraseTest& has_phrase, StemScan& stem) {
   const double power = compute_phrase_power(compute_block_powers(blocks, stem.powers));
-  if (!is_voice(stem, power)) return;
+  const Result<bool> has_voice = is_voice(stem, power, has_phrase);
+  if (!has_voice) return has_voice.error();
+  if (!*has_voice) return {};
   std::vector<double> powers = stem.powers;
   std::erase_if(powers, [](double hop_power) { return hop_power < 1e-12; });
   const auto noise_floor = powers.begin() + std::ssize(powers) / 20;
@@ -144,19 +161,57 @@ void find_voice(std::span<const size_t> blocks, StemScan& stem) {
   stem.thresholds = {static_cast<float>(std::clamp(6 * *noise_floor, kMinPitchedRatio * power,
                                                    kMaxPitchedRatio * power)),
                      static_cast<float>(kLoudRatio * power)};
+  return {};
 }
 
 /// Returns the index of a hop before which the stem has no phrase.
-size_t find_first_phrase(const StemScan& stem) {
+Result<size_t> find_first_phrase(const StemScan& stem, const PhraseTest& has_phrase) {
   constexpr int kMaxTestedHopCount = 600;
   size_t index = 0;
   for (int tested_count = 0; index < stem.powers.size() && tested_count < kMaxTestedHopCount;
        ++index) {
     if (stem.powers[index] < stem.thresholds.pitched_power) continue;
-    if (has_phrase(stem, index, stem.thresholds)) break;
+    const Result<bool> is_found = has_phrase(index, stem.thresholds);
+    if (!is_found) return is_found.error();
+    if (*is_found) break;
     ++tested_count;
   }
   return index;
+}
+
+Result<TakeScan> scan_cells(const exporting::Take& take, const std::set<uint32_t>& cells,
+                            bool keeps_packets) {
+  TakeScan scan;
+  std::vector<std::pair<FrameSpan, size_t>> reads;
+  for (const uint32_t cell : cells) {
+    const uint32_t first = cell * kCellFrames;
+    if (reads.empty() || reads.back().first.end != first ||
+        first - reads.back().first.first == kMaxReadFrames)
+      reads.emplace_back(FrameSpan{first, first}, scan.hops.size());
+    reads.back().first.end += kCellFrames;
+    for (uint32_t offset = 0; offset < kCellFrames; offset += kHopFrames)
+      scan.hops.push_back((first + offset) / kHopFrames);
+  }
+  for (const pb::Participant& participant : take.description.participants()) {
+    StemScan& stem = scan.stems[participant.member_id()];
+    if (keeps_packets) stem.packets.resize(scan.hops.size() * kHopFrames);
+    stem.powers.resize(scan.hops.size());
+  }
+  const auto scan_read = [&](size_t index) {
+    auto& [member_id, stem] = *std::next(scan.stems.begin(), index % scan.stems.size());
+    const auto& [span, first_index] = reads[index / scan.stems.size()];
+    return scan_span(take, member_id, span, first_index, stem);
+  };
+  const Status status =
+      exporting::run_in_parallel(reads.size() * scan.stems.size(), take.thread_count, scan_read);
+  if (!status) return status.error();
+
+  const std::vector<size_t> blocks = scan.list_blocks();
+  for (auto& [member_id, stem] : scan.stems) {
+    const Status outcome = find_voice(blocks, make_phrase_test(take, scan, member_id), stem);
+    if (!outcome) return outcome.error();
+  }
+  return scan;
 }
 
 }  // namespace
@@ -169,8 +224,11 @@ std::vector<size_t> TakeScan::list_blocks() const {
   return blocks;
 }
 
-std::vector<std::string> TakeScan::get_packets(MemberId member_id, FrameSpan span) const {
+Result<std::vector<std::string>> TakeScan::read_packets(const exporting::Take& take,
+                                                        MemberId member_id, FrameSpan span) const {
   const StemScan& stem = stems.at(member_id);
+  if (stem.packets.empty())
+    return exporting::read_stem_packets(take, member_id, span.first, span.end);
   std::vector<std::string> packets(span.end - span.first);
   for (uint32_t index = span.first; index < span.end; ++index) {
     const auto hop = std::ranges::lower_bound(hops, index / kHopFrames);
@@ -194,41 +252,27 @@ std::vector<double> compute_block_powers(std::span<const size_t> blocks,
 
 Result<TakeScan> scan_take(const exporting::Take& take, FrameSpan range,
                            uint32_t backing_frame_count) {
-  const CellSelection selection = select_cells(take, range, backing_frame_count);
-  TakeScan scan;
-  std::vector<std::pair<FrameSpan, size_t>> reads;
-  for (const uint32_t cell : selection.cells) {
-    const uint32_t first = cell * kCellFrames;
-    if (reads.empty() || reads.back().first.end != first ||
-        first - reads.back().first.first == kMaxReadFrames)
-      reads.emplace_back(FrameSpan{first, first}, scan.hops.size());
-    reads.back().first.end += kCellFrames;
-    for (uint32_t offset = 0; offset < kCellFrames; offset += kHopFrames)
-      scan.hops.push_back((first + offset) / kHopFrames);
-  }
-  for (const pb::Participant& participant : take.description.participants()) {
-    StemScan& stem = scan.stems[participant.member_id()];
-    stem.packets.resize(scan.hops.size() * kHopFrames);
-    stem.powers.resize(scan.hops.size());
-  }
-  const auto scan_read = [&](size_t index) {
-    auto& [member_id, stem] = *std::next(scan.stems.begin(), index % scan.stems.size());
-    const auto& [span, first_index] = reads[index / scan.stems.size()];
-    return scan_span(take, member_id, span, first_index, stem);
-  };
-  const Status status =
-      exporting::run_in_parallel(reads.size() * scan.stems.size(), take.thread_count, scan_read);
-  if (!status) return status.error();
-
-  const std::vector<size_t> blocks = scan.list_blocks();
-  for (auto& [member_id, stem] : scan.stems) {
-    find_voice(blocks, stem);
+  const CellSelection selection =
+      select_cells(take, range, backing_frame_count, /*allows_sample=*/true);
+  Result<TakeScan> scan = scan_cells(take, selection.cells, /*keeps_packets=*/true);
+  if (!scan) return scan;
+  scan->is_sampled = selection.first_skipped_index.has_value();
+  for (const auto& [member_id, stem] : scan->stems) {
     if (stem.voice_power == 0) continue;
-    const size_t index = find_first_phrase(stem);
-    scan.first_note_index = std::min(scan.first_note_index.value_or(selection.first_skipped_index),
-                                     scan.hops[index < scan.hops.size() ? index : 0] * kHopFrames);
+    const Result<size_t> index = find_first_phrase(stem, make_phrase_test(take, *scan, member_id));
+    if (!index) return index.error();
+    scan->first_note_index = std::min(
+        scan->first_note_index.value_or(selection.first_skipped_index.value_or(UINT32_MAX)),
+        scan->hops[*index < scan->hops.size() ? *index : 0] * kHopFrames);
   }
   return scan;
+}
+
+Result<TakeScan> scan_whole_range(const exporting::Take& take, FrameSpan range,
+                                  uint32_t backing_frame_count) {
+  return scan_cells(take,
+                    select_cells(take, range, backing_frame_count, /*allows_sample=*/false).cells,
+                    /*keeps_packets=*/false);
 }
 
 }  // namespace cuckoo::renditions
