@@ -26,7 +26,8 @@ def list_children(pid: int) -> list[Path]:
 
 
 def read_cpu_seconds(process: Path) -> float:
-    return sum(int(file.read_text().split()[0]) for file in process.glob("task/*/schedstat")) / 1e9
+    """Includes the threads that have ended. The clock id is that of clock_getcpuclockid(3)."""
+    return time.clock_gettime(~int(process.name) << 3 | 2)
 
 
 def print_usage(processes: list[Path]) -> None:

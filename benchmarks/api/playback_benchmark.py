@@ -15,6 +15,7 @@ import tomllib
 import urllib.request
 from collections import Counter
 from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 from pathlib import Path
 from typing import Any
@@ -109,8 +110,9 @@ def prepare_files(api: Api, take_paths: list[str], directory: Path) -> None:
     """Renders each take, and lists its path on the coordinator and on nginx."""
     (directory / "files").mkdir(exist_ok=True)
     link_paths = [api.call(f"{path}/links", "POST")["rendition_path"] for path in take_paths]
-    for index, path in enumerate(link_paths):
-        (directory / f"files/{index}").write_bytes(api.read_body(path))
+    with ThreadPoolExecutor(8) as pool:
+        for index, content in enumerate(pool.map(api.read_body, link_paths)):
+            (directory / f"files/{index}").write_bytes(content)
     (directory / "links.txt").write_text("\n".join(link_paths))
     (directory / "files.txt").write_text("\n".join(f"/{index}" for index in range(len(link_paths))))
 

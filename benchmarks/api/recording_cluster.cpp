@@ -23,7 +23,7 @@ int main(int argument_count, char** arguments) {
       {.data_directory = directory,
        .node_program = platform::get_program_path().parent_path() / "cuckoo",
        .mixer_count = 1,
-       .coordinator_count = 1,
+       .coordinator_count = 2,
        .base_port = static_cast<uint16_t>(std::stoi(arguments[2])),
        .archives_takes = std::string_view(arguments[3]) == "archive"});
   platform::raise_open_file_limit();

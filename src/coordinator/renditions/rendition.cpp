@@ -38,7 +38,7 @@ Result<Stereo> Rendition::mix_samples(int64_t first, int64_t count) const {
   };
   if (!samples || std::min(get_depth(0), get_depth(count - 1)) >= kCrossfadeSamples) return samples;
   const Result<Stereo> end_samples = mix_range(sources, plan, first, count);
-  if (!end_samples) return end_samples;
+  if (!end_samples) return end_samples.error();
   // A weighted mean of two limited signals is under their limit too. std::lerp() is exact at 0 and
   // 1, so the samples do not depend on the range.
   for (int64_t index = 0; index < count; ++index) {
