@@ -95,6 +95,7 @@ One file per design decision: the problem, every option with its numbers, and th
 - [Which pass is rendered](passes.md)
 - [Limiting the true peak of a mix](true-peak.md)
 - [Renditions: loudness and length before the first chunk](renditions.md)
+- [The loudness and the first audio of long or uneven takes](rendition-levels.md)
 - [Render once](render-once.md)
 - [Reading a take for every range request](sharing-reads.md)
 - [Webhooks, and a log of 48 hours](webhooks.md)

@@ -31,7 +31,7 @@ A take of over 6 minutes is read in 48 cells of 5 s. With three singers whose pa
 | 20 min, sampled | ±3 dB | -15.6, -16.5 |
 | 20 min, sampled | ±6 dB | -15.9, -14.9 |
 
-The voices were within 0.9 LU of each other in all six. The last run misses the target; more cells would cost the 300 ms.
+The voices were within 0.9 LU of each other in all six. The last run misses the target; more cells would cost the 300 ms. [rendition-levels.md](rendition-levels.md) has the later design.
 
 The first version stopped correcting at 1.5 dB, and a heavily limited mix ended at -17.2. It now stops at 0.7 dB and uses the slope of the last step.
 Bursts of noise without a voice still end at -18 to -21, because the limiter takes back what is added.
