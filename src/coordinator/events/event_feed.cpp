@@ -4,16 +4,10 @@
 
 #include <algorithm>
 
-#include "cluster/keys.h"
 #include "protocol/api/target.h"
 
 namespace cuckoo::coordinator {
 namespace {
-
-/// etcd visits all remaining keys for each page, and a long outage leaves a key for each command.
-constexpr size_t kEventListingPageSize = 5000;
-constexpr Duration kEventErasureTimeout = 10s;
-constexpr size_t kMaxConcurrentErasureRewrites = 256;
 
 Error make_unloaded_error() { return {ErrorCode::kUnavailable, "the events are not loaded yet"}; }
 
@@ -22,63 +16,48 @@ Error make_unloaded_error() { return {ErrorCode::kUnavailable, "the events are n
 EventFeed::EventFeed(Environment environment, const cluster::NodeDirectory& directory,
                      EventFeedOptions options)
     : environment_(environment),
-      directory_(directory),
-      capacity_(options.capacity),
-      barrier_(environment, cluster::kEventBarrierKey) {
-  if (options.object_store != nullptr)
-    archive_.emplace(environment.scheduler, environment.random, *options.object_store);
-}
+      archive_(options.object_store == nullptr
+                   ? nullptr
+                   : std::make_unique<EventArchive>(environment.scheduler, environment.random,
+                                                    *options.object_store)),
+      mirror_(environment, options.capacity),
+      compactor_(environment, directory, mirror_, archive_.get(), options.capacity) {}
 
 void EventFeed::start_watch() {
-  mirror_ = std::make_unique<cluster::PrefixMirror>(
-      environment_, cluster::kEventPrefix, std::bind_front(&EventFeed::apply_changes, this),
-      cluster::PrefixMirror::Resumption::kReplay, kEventListingPageSize);
-  start_maintenance();
-}
-
-void EventFeed::apply_changes(const std::vector<cluster::WatchEvent>& changes) {
-  log_.apply_changes(changes);
-  archive_index_.apply_changes(changes);
-  if (mirror_->is_listing()) incarnation_ = fmt::format("{:x}", mirror_->get_revision_offset());
-  end_revision_ = mirror_->get_revision();
-  barrier_.record_progress(changes, end_revision_);
-  for (const auto& [reader_id, promise] : std::exchange(waiting_readers_, {})) promise.resolve({});
-}
-
-Future<> EventFeed::wait_for_change(Time deadline) {
-  const uint64_t reader_id = next_reader_id_++;
-  environment_.scheduler.schedule_at(deadline, [this, reader_id] {
-    if (const auto reader = waiting_readers_.extract(reader_id)) reader.mapped().resolve({});
-  });
-  return waiting_readers_[reader_id].get_future();
+  mirror_.start_watch();
+  compactor_.start_maintenance();
 }
 
 EventFeed::Cursor EventFeed::make_cursor(cluster::Revision revision) const {
-  std::optional<uint64_t> history_id = log_.find_history_id(revision);
-  if (!history_id) history_id = archive_index_.find_history_id(revision, log_.get_start_revision());
-  return {incarnation_, revision, history_id ? fmt::format("{:x}", *history_id) : ""};
+  std::optional<uint64_t> history_id = mirror_.get_log().find_history_id(revision);
+  if (!history_id)
+    history_id = mirror_.get_archive_index().find_history_id(
+        revision, mirror_.get_log().get_start_revision());
+  return {mirror_.get_incarnation(), revision, history_id ? fmt::format("{:x}", *history_id) : ""};
 }
 
 // A cursor from after a backup would otherwise skip the event that reports the restore.
 bool EventFeed::is_foreign(const Cursor& cursor) const {
   const std::string history_id = make_cursor(cursor.revision).history_id;
-  return cursor.incarnation != incarnation_ || cursor.revision > end_revision_ ||
+  return cursor.incarnation != mirror_.get_incarnation() ||
+         cursor.revision > mirror_.get_end_revision() ||
          (!history_id.empty() && cursor.history_id != history_id);
 }
 
 bool EventFeed::is_retained(const Cursor& cursor) const {
-  return !is_foreign(cursor) &&
-         (cursor.revision >= log_.get_start_revision() || find_object(cursor.revision) != nullptr);
+  return !is_foreign(cursor) && (cursor.revision >= mirror_.get_log().get_start_revision() ||
+                                 find_object(cursor.revision) != nullptr);
 }
 
 cluster::Revision EventFeed::get_oldest_revision() const {
-  const pb::EventObject* object = archive_ ? archive_index_.find_next_object(0) : nullptr;
-  return object != nullptr ? object->start_revision() : log_.get_start_revision();
+  const pb::EventObject* object =
+      archive_ ? mirror_.get_archive_index().find_next_object(0) : nullptr;
+  return object != nullptr ? object->start_revision() : mirror_.get_log().get_start_revision();
 }
 
 const pb::EventObject* EventFeed::find_object(cluster::Revision revision) const {
-  if (!archive_ || revision >= log_.get_start_revision()) return nullptr;
-  const pb::EventObject* object = archive_index_.find_next_object(revision);
+  if (!archive_ || revision >= mirror_.get_log().get_start_revision()) return nullptr;
+  const pb::EventObject* object = mirror_.get_archive_index().find_next_object(revision);
   return object != nullptr && object->start_revision() <= revision ? object : nullptr;
 }
 
@@ -95,7 +74,7 @@ Future<Result<EventArchive::Content>> EventFeed::prepare_read(
     if (!name.empty()) content = co_await archive_->read_object(*find_object(revision));
     if (content.has_error(ErrorCode::kUnavailable)) co_return content;
     Status status;
-    if (scope) status = co_await barrier_.await_watch(*scope);
+    if (scope) status = co_await mirror_.await_watch(*scope);
     if (!status) co_return status.error();
     if (name == get_object_name()) co_return content ? *content : nullptr;
   }
@@ -103,21 +82,24 @@ Future<Result<EventArchive::Content>> EventFeed::prepare_read(
 
 pb::EventBatch EventFeed::redact_batch(pb::EventBatch batch) const {
   for (api::Event& event : *batch.mutable_events())
-    archive_index_.redact_event(batch.revision(), event);
+    mirror_.get_archive_index().redact_event(batch.revision(), event);
   return batch;
 }
 
 EventFeed::BatchPage EventFeed::collect_batches(cluster::Revision revision, size_t limit,
                                                 const EventArchive::Content& object) const {
   BatchPage page;
-  if (revision >= log_.get_start_revision()) {
-    revision = log_.fill_page(revision, limit, page.content);
-    page.last_revision =
-        log_.has_events_after(revision) ? revision : std::max(revision, end_revision_);
+  if (revision >= mirror_.get_log().get_start_revision()) {
+    revision = mirror_.get_log().fill_page(revision, limit, page.content);
+    page.last_revision = mirror_.get_log().has_events_after(revision)
+                             ? revision
+                             : std::max(revision, mirror_.get_end_revision());
     return page;
   }
-  const pb::EventObject* entry = archive_ ? archive_index_.find_next_object(revision) : nullptr;
-  if (entry == nullptr) return {.last_revision = log_.get_start_revision(), .is_gap = true};
+  const pb::EventObject* entry =
+      archive_ ? mirror_.get_archive_index().find_next_object(revision) : nullptr;
+  if (entry == nullptr)
+    return {.last_revision = mirror_.get_log().get_start_revision(), .is_gap = true};
   if (entry->start_revision() > revision)
     return {.last_revision = entry->start_revision(), .is_gap = true};
   if (!object) return {.last_revision = entry->last_revision(), .is_gap = true};
@@ -134,14 +116,15 @@ EventFeed::BatchPage EventFeed::collect_batches(cluster::Revision revision, size
 }
 
 Future<Status> EventFeed::await_current_copy() {
-  return barrier_.await_watch(IndexBarrier::Scope::kAllWrites);
+  return mirror_.await_watch(IndexBarrier::Scope::kAllWrites);
 }
 
 Future<Result<EventFeed::BatchPage>> EventFeed::read_batches(cluster::Revision revision,
                                                              size_t limit, Duration wait) {
   const Time deadline = environment_.scheduler.now() + wait;
-  if (revision >= log_.get_start_revision() && !log_.has_events_after(revision))
-    co_await wait_for_change(deadline);
+  if (revision >= mirror_.get_log().get_start_revision() &&
+      !mirror_.get_log().has_events_after(revision))
+    co_await mirror_.wait_for_change(deadline);
   const Result<EventArchive::Content> object = co_await prepare_read(revision, std::nullopt);
   if (!object) co_return object.error();
   co_return collect_batches(revision, limit, *object);
@@ -155,7 +138,7 @@ Future<Result<pb::EventBatch>> EventFeed::read_batch(cluster::Revision revision,
           std::ranges::equal_range(object->batches(), revision, {}, &pb::EventBatch::revision);
       const auto batch = std::ranges::find(batches, batch_id, &pb::EventBatch::id);
       if (batch != batches.end()) return redact_batch(*batch);
-    } else if (auto batch = log_.find_batch(revision, batch_id)) {
+    } else if (auto batch = mirror_.get_log().find_batch(revision, batch_id)) {
       return std::move(*batch);
     }
     return Error{ErrorCode::kNotFound, "the event is no longer retained"};
@@ -187,13 +170,13 @@ Future<Result<api::EventPage>> EventFeed::read_events(std::string cursor_text, s
   Cursor cursor{origin.substr(0, history_index), revision.value_or(0),
                 origin.substr(std::min(history_index + 1, origin.size()))};
   const auto has_events = [&] {
-    return is_retained(cursor) &&
-           (find_object(cursor.revision) != nullptr || log_.has_events_after(cursor.revision));
+    return is_retained(cursor) && (find_object(cursor.revision) != nullptr ||
+                                   mirror_.get_log().has_events_after(cursor.revision));
   };
   if (!is_retained(cursor)) {
-    const Status status = co_await barrier_.await_watch(kAllWrites);
+    const Status status = co_await mirror_.await_watch(kAllWrites);
     if (!status) co_return status.error();
-    if (cursor_text.empty()) cursor = make_cursor(end_revision_);
+    if (cursor_text.empty()) cursor = make_cursor(mirror_.get_end_revision());
     const bool is_due = environment_.scheduler.now() >= deadline;
     if (!is_retained(cursor) || (is_due && find_object(cursor.revision) == nullptr))
       co_return make_page(cursor, limit, nullptr);
@@ -201,7 +184,7 @@ Future<Result<api::EventPage>> EventFeed::read_events(std::string cursor_text, s
   // Not waiting on a feed that is behind lets the client move to another coordinator.
   while (is_retained(cursor) && !has_events() && !is_behind() &&
          environment_.scheduler.now() < deadline) {
-    co_await wait_for_change(deadline);
+    co_await mirror_.wait_for_change(deadline);
   }
   // Only an empty page or a conflict makes a statement about the newest writes. Any other must show
   // the completed erasures, each of which ends with a barrier.
@@ -233,45 +216,7 @@ Result<api::EventPage> EventFeed::make_page(const Cursor& cursor, size_t limit,
 
 Future<Status> EventFeed::erase_user(std::string user_id) {
   if (!is_loaded()) return make_ready_future<Status>(make_unloaded_error());
-  const Promise<Status> outcome;
-  waiting_erasures_.emplace_back(std::move(user_id), outcome);
-  run_erasures();
-  return outcome.get_future();
-}
-
-Detached EventFeed::run_erasures() {
-  if (std::exchange(is_erasing_, true)) co_return;
-  while (!waiting_erasures_.empty()) {
-    const auto erasures = std::exchange(waiting_erasures_, {});
-    std::set<std::string> user_ids;
-    for (const auto& [user_id, outcome] : erasures) user_ids.insert(user_id);
-    const Status status = co_await erase_users(std::move(user_ids));
-    for (const auto& [user_id, outcome] : erasures) outcome.resolve(status);
-  }
-  is_erasing_ = false;
-}
-
-Future<Status> EventFeed::erase_users(std::set<std::string> user_ids) {
-  const Time deadline = environment_.scheduler.now() + kEventErasureTimeout;
-  for (cluster::Revision last_revision = 0; environment_.scheduler.now() < deadline;) {
-    const Status status = co_await barrier_.await_watch(IndexBarrier::Scope::kAllWrites);
-    if (!status) co_return status;
-    if (last_revision == 0) last_revision = end_revision_;
-    std::vector<cluster::Transaction> rewrites =
-        log_.plan_erasure(user_ids, last_revision, kMaxConcurrentErasureRewrites);
-    if (!rewrites.empty()) {
-      co_await commit_all(std::move(rewrites));
-      continue;
-    }
-    // An object that the copy lacks cannot have the ids, because etcd no longer has them.
-    if (auto erasure = archive_index_.plan_erasure(user_ids, last_revision, environment_.random)) {
-      const auto revision = co_await environment_.key_value_store.commit(std::move(*erasure));
-      if (!revision) continue;
-    }
-    // Another coordinator's rewrite may be later than the barrier above, so one more follows.
-    co_return co_await barrier_.await_watch(IndexBarrier::Scope::kAllWrites);
-  }
-  co_return Error{ErrorCode::kUnavailable, "etcd did not accept the rewrite of the user's events"};
+  return eraser_.erase_user(std::move(user_id));
 }
 
 }  // namespace cuckoo::coordinator

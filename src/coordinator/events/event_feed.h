@@ -1,11 +1,7 @@
 #pragma once
 
-#include "cluster/coordinator_roles.h"
-#include "cluster/prefix_mirror.h"
-#include "coordinator/events/event_archive.h"
-#include "coordinator/events/event_archive_index.h"
-#include "coordinator/events/event_log.h"
-#include "coordinator/index/index_barrier.h"
+#include "coordinator/events/event_compactor.h"
+#include "coordinator/events/event_eraser.h"
 
 namespace cuckoo::coordinator {
 
@@ -18,8 +14,8 @@ struct EventFeedOptions {
 
 /// Serves the events from a copy of etcd's keys, and only while that is known to be current. A
 /// cursor names the cluster's incarnation, a revision of etcd and the history that leads to it, so
-/// it is valid on every coordinator. The first indexer's feed also bounds the space that the events
-/// and etcd's history take.
+/// it is valid on every coordinator. It leaves the copy to EventMirror, and its changes to
+/// EventEraser and EventCompactor.
 class EventFeed {
  public:
   struct BatchPage {
@@ -34,8 +30,8 @@ class EventFeed {
 
   /// Call at most once. Until the events are loaded, all requests fail with kUnavailable.
   void start_watch();
-  [[nodiscard]] bool is_loaded() const { return end_revision_ != 0; }
-  [[nodiscard]] bool is_behind() const { return barrier_.is_behind(); }
+  [[nodiscard]] bool is_loaded() const { return mirror_.is_loaded(); }
+  [[nodiscard]] bool is_behind() const { return mirror_.is_behind(); }
 
   /// Returns the events after `cursor` (empty: now), and waits up to `wait` for the first. Fails
   /// with kConflict if the cursor is of another incarnation, or older than the retained events.
@@ -47,7 +43,7 @@ class EventFeed {
   // The following take revisions instead of cursors. A revision is valid while get_incarnation()
   // is unchanged.
 
-  [[nodiscard]] const std::string& get_incarnation() const { return incarnation_; }
+  [[nodiscard]] const std::string& get_incarnation() const { return mirror_.get_incarnation(); }
   /// Succeeds once the copy has all earlier writes.
   Future<Status> await_current_copy();
   /// Returns the batches after `revision`, and waits up to `wait` for the first. They can still
@@ -69,9 +65,6 @@ class EventFeed {
     std::string history_id;
   };
 
-  void apply_changes(const std::vector<cluster::WatchEvent>& changes);
-  /// Resolves at the next change, or at `deadline`.
-  Future<> wait_for_change(Time deadline);
   [[nodiscard]] Cursor make_cursor(cluster::Revision revision) const;
   /// True if the cursor is from a history that etcd does not have.
   [[nodiscard]] bool is_foreign(const Cursor& cursor) const;
@@ -86,43 +79,13 @@ class EventFeed {
   [[nodiscard]] pb::EventBatch redact_batch(pb::EventBatch batch) const;
   [[nodiscard]] Result<api::EventPage> make_page(const Cursor& cursor, size_t limit,
                                                  const EventArchive::Content& object) const;
-  /// Erases the waiting users together, because their events can share segments.
-  Detached run_erasures();
-  Future<Status> erase_users(std::set<std::string> user_ids);
-  /// Resolves with the highest revision among the commits, or 0. A failure is left to a later plan.
-  Future<cluster::Revision> commit_all(std::vector<cluster::Transaction> transactions) const;
-  [[nodiscard]] bool is_first_indexer();
-  void start_maintenance();
-  /// Commits what `plan` returns while this is the first indexer. After a commit, the next plan
-  /// follows in `busy_interval`.
-  Detached run_maintenance(Future<std::vector<cluster::Transaction>> (EventFeed::*plan)(),
-                           Duration busy_interval);
-  Future<std::vector<cluster::Transaction>> plan_log_maintenance();
-  Future<std::vector<cluster::Transaction>> plan_archive_maintenance();
-  /// The objects from before the result have expired.
-  [[nodiscard]] WallTime compute_expiry_time();
-  Detached sweep_archive();
-  Detached compact_history();
 
   Environment environment_;
-  const cluster::NodeDirectory& directory_;
-  cluster::CoordinatorRoles roles_{directory_};
-  size_t capacity_;
-  EventLog log_{capacity_};
-  EventArchiveIndex archive_index_;
-  std::optional<EventArchive> archive_;
-  bool is_archive_failing_ = false;
-  /// The time of the newest batch by its writer's clock, and when this node first read that time.
-  int64_t last_batch_unix_ms_ = 0;
-  Time last_batch_read_time_;
-  IndexBarrier barrier_;
-  std::string incarnation_;
-  cluster::Revision end_revision_ = 0;
-  uint64_t next_reader_id_ = 0;
-  std::map<uint64_t, Promise<>> waiting_readers_;
-  std::vector<std::pair<std::string, Promise<Status>>> waiting_erasures_;
-  bool is_erasing_ = false;
-  std::unique_ptr<cluster::PrefixMirror> mirror_;
+  /// Null without an object store.
+  const std::unique_ptr<EventArchive> archive_;
+  EventMirror mirror_;
+  EventEraser eraser_{environment_, mirror_};
+  EventCompactor compactor_;
 };
 
 }  // namespace cuckoo::coordinator

@@ -1,7 +1,6 @@
-// The first indexer's part of EventFeed.
+#include "coordinator/events/event_compactor.h"
 
 #include "base/log.h"
-#include "coordinator/events/event_feed.h"
 
 namespace cuckoo::coordinator {
 namespace {
@@ -16,71 +15,60 @@ constexpr size_t kMaxCapacityFactor = 4;
 
 }  // namespace
 
-Future<cluster::Revision> EventFeed::commit_all(
-    std::vector<cluster::Transaction> transactions) const {
-  std::vector<Future<Result<cluster::Revision>>> commits;
-  commits.reserve(transactions.size());
-  for (cluster::Transaction& transaction : transactions)
-    commits.push_back(environment_.key_value_store.commit(std::move(transaction)));
-  cluster::Revision last_revision = 0;
-  for (auto& commit : commits) {
-    const Result<cluster::Revision> revision = co_await commit;
-    if (revision) last_revision = std::max(last_revision, *revision);
-  }
-  co_return last_revision;
-}
-
-bool EventFeed::is_first_indexer() {
+bool EventCompactor::is_first_indexer() {
   const std::vector<std::string>& indexers = roles_.list_indexers();
   return !indexers.empty() && indexers[0] == directory_.get_self().rpc_address();
 }
 
-void EventFeed::start_maintenance() {
-  run_maintenance(&EventFeed::plan_log_maintenance, kLogMaintenanceInterval);
-  if (archive_) {
+void EventCompactor::start_maintenance() {
+  run_maintenance(&EventCompactor::plan_log_maintenance, kLogMaintenanceInterval);
+  if (archive_ != nullptr) {
     // Moves run one at a time, so a pause would limit their rate.
-    run_maintenance(&EventFeed::plan_archive_maintenance, 0s);
+    run_maintenance(&EventCompactor::plan_archive_maintenance, 0s);
     sweep_archive();
   }
   compact_history();
 }
 
-Detached EventFeed::run_maintenance(Future<std::vector<cluster::Transaction>> (EventFeed::*plan)(),
-                                    Duration busy_interval) {
+Detached EventCompactor::run_maintenance(Plan (EventCompactor::*plan)(), Duration busy_interval) {
   for (Duration interval = kLogMaintenanceInterval;;) {
     co_await environment_.scheduler.sleep_for(std::exchange(interval, kLogMaintenanceInterval));
-    if (!is_first_indexer() || !directory_.is_connected() || is_behind()) continue;
-    const std::string incarnation = incarnation_;
+    if (!is_first_indexer() || !directory_.is_connected() || mirror_.is_behind()) continue;
+    const std::string incarnation = mirror_.get_incarnation();
     std::vector<cluster::Transaction> transactions = co_await (this->*plan)();
-    if (transactions.empty() || incarnation != incarnation_) continue;
-    const cluster::Revision revision = co_await commit_all(std::move(transactions));
+    if (transactions.empty() || incarnation != mirror_.get_incarnation()) continue;
+    const cluster::Revision revision =
+        co_await commit_plans(environment_.key_value_store, std::move(transactions));
     if (revision != 0) interval = busy_interval;
     // A plan from an earlier copy would only conflict, and an etcd that refuses writes gets a
     // pause.
     const Time deadline = environment_.scheduler.now() + IndexBarrier::kHeartbeatInterval;
-    while ((revision == 0 || revision > end_revision_) && environment_.scheduler.now() < deadline)
-      co_await wait_for_change(deadline);
+    while ((revision == 0 || revision > mirror_.get_end_revision()) &&
+           environment_.scheduler.now() < deadline)
+      co_await mirror_.wait_for_change(deadline);
   }
 }
 
-Future<std::vector<cluster::Transaction>> EventFeed::plan_log_maintenance() {
-  std::vector<cluster::Transaction> transactions = log_.plan_rewrites(kMaxConcurrentRewrites);
+EventCompactor::Plan EventCompactor::plan_log_maintenance() {
+  std::vector<cluster::Transaction> transactions =
+      mirror_.get_log().plan_rewrites(kMaxConcurrentRewrites);
   // After a long outage of the indexers, the backlog moves to the archive however large it is.
-  if (!archive_ ||
-      (is_archive_failing_ && log_.get_event_count() > kMaxCapacityFactor * capacity_)) {
-    if (auto trim = log_.plan_trim()) transactions.push_back(std::move(*trim));
+  if (archive_ == nullptr || (is_archive_failing_ && mirror_.get_log().get_event_count() >
+                                                         kMaxCapacityFactor * capacity_)) {
+    if (auto trim = mirror_.get_log().plan_trim()) transactions.push_back(std::move(*trim));
   }
-  if (auto update = archive_index_.plan_maintenance(compute_expiry_time()))
+  if (auto update = mirror_.get_archive_index().plan_maintenance(compute_expiry_time()))
     transactions.push_back(std::move(*update));
   co_return transactions;
 }
 
-Future<std::vector<cluster::Transaction>> EventFeed::plan_archive_maintenance() {
+EventCompactor::Plan EventCompactor::plan_archive_maintenance() {
   std::vector<cluster::Transaction> transactions;
-  std::optional<EventLog::Move> move = log_.plan_move();
+  std::optional<EventLog::Move> move = mirror_.get_log().plan_move();
   if (!move) co_return transactions;
   if (!move->content.batches().empty()) {
-    const cluster::Revision chain_start = archive_index_.get_chain_start(move->start_revision);
+    const cluster::Revision chain_start =
+        mirror_.get_archive_index().get_chain_start(move->start_revision);
     Result<pb::EventObject> object = co_await archive_->write_object(std::move(move->content));
     const bool was_failing = std::exchange(is_archive_failing_, !object);
     if (!object) {
@@ -101,34 +89,34 @@ Future<std::vector<cluster::Transaction>> EventFeed::plan_archive_maintenance() 
 
 // Two machines' clocks must agree, so that one which is ahead deletes nothing. The monotonic clock
 // advances the writer's time, so that objects also expire without new events.
-WallTime EventFeed::compute_expiry_time() {
+WallTime EventCompactor::compute_expiry_time() {
   const Scheduler& scheduler = environment_.scheduler;
-  const int64_t unix_ms = log_.get_last_unix_ms();
+  const int64_t unix_ms = mirror_.get_log().get_last_unix_ms();
   if (std::exchange(last_batch_unix_ms_, unix_ms) != unix_ms)
     last_batch_read_time_ = scheduler.now();
   const WallTime writer_time = WallTime(unix_ms * 1ms) + (scheduler.now() - last_batch_read_time_);
   return std::min(scheduler.get_wall_time(), writer_time) - EventArchive::kRetention;
 }
 
-Detached EventFeed::sweep_archive() {
+Detached EventCompactor::sweep_archive() {
   for (uint64_t round = 1;; ++round) {
     co_await environment_.scheduler.sleep_for(kArchiveSweepInterval);
     // The cache has the ids of erased users, and objects that may no longer be lost.
     archive_->clear_cache();
     // A log below its capacity has objects only from before a recovery. Requests are billed.
-    if (is_first_indexer() && (log_.get_event_count() >= capacity_ || round % 60 == 0))
+    if (is_first_indexer() && (mirror_.get_log().get_event_count() >= capacity_ || round % 60 == 0))
       co_await archive_->delete_objects_before(compute_expiry_time());
   }
 }
 
 // Every command rewrites a room's record, so etcd's history grows by 8 MB a second at the peak.
-Detached EventFeed::compact_history() {
+Detached EventCompactor::compact_history() {
   for (;;) {
-    const Cursor previous{incarnation_, end_revision_};
+    const std::string incarnation = mirror_.get_incarnation();
+    const cluster::Revision revision = mirror_.get_end_revision();
     co_await environment_.scheduler.sleep_for(kHistoryCompactionInterval);
-    if (!is_first_indexer() || previous.incarnation != incarnation_ || previous.revision == 0)
-      continue;
-    const Status status = co_await environment_.key_value_store.compact_history(previous.revision);
+    if (!is_first_indexer() || incarnation != mirror_.get_incarnation() || revision == 0) continue;
+    const Status status = co_await environment_.key_value_store.compact_history(revision);
     if (!status) log_warning("cannot compact etcd's history: {}", status.error().message);
   }
 }
