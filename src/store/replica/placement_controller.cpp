@@ -101,7 +101,8 @@ bool PlacementController::update_leadership() {
     const std::string address = make_store_address(node_id, node.rpc_address());
     if (replica_.peers.unresponsive_addresses.contains(address)) continue;
     // While etcd is down every store is disconnected, and none is a better leader.
-    if (!directory_.is_connected() || !synchronizer_.is_peer_disconnected_from_etcd(node_id)) break;
+    if (!directory_.is_connected() || !synchronizer_.get_peers().is_disconnected_from_etcd(node_id))
+      break;
   }
   last_follower_time_ = now;
   return false;
@@ -172,7 +173,8 @@ bool PlacementController::observe_reports(const PlacementSnapshot& snapshot) {
     Observation current{report.disk_id(), report.generation(), now, now};
     // A dead leader has been silent since before its successor first looked.
     if (directory_.is_connected() && directory_.find_node(node_id) == nullptr) {
-      current.healthy_time = synchronizer_.find_last_answer_time(report.store())
+      current.healthy_time = synchronizer_.get_peers()
+                                 .find_last_answer_time(report.store())
                                  .value_or(now - estimate_silence(report.store(), snapshot));
     }
     Observation& known = observations_.try_emplace(node_id, current).first->second;

@@ -116,7 +116,8 @@ Future<Status> Reporter::update_report() {
   report.clear_silence_durations_ms();
   if (const MapPointer& map = replica_.placement.get_map()) {
     for (const pb::PlacedStore& store : map->stores()) {
-      const std::optional<Time> answer_time = synchronizer_.find_last_answer_time(store);
+      const std::optional<Time> answer_time =
+          synchronizer_.get_peers().find_last_answer_time(store);
       if (answer_time && addresses.contains(store.address())) {
         (*report.mutable_silence_durations_ms())[store.address()] =
             (replica_.environment.scheduler.now() - *answer_time) / 1ms;

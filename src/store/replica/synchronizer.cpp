@@ -1,6 +1,5 @@
 #include "store/replica/synchronizer.h"
 
-#include "base/log.h"
 #include "store/client/concurrency.h"
 #include "store/replica/take_visitor.h"
 
@@ -15,10 +14,6 @@ constexpr uint64_t kMaxUnrelatedPollsPerRound = 4;
 constexpr Duration kPollTimeout = 1s;
 /// A feed carries only changes made on its own store, so all others are found by scans.
 constexpr Duration kRescanInterval = 10min;
-/// A quorum with an unverified store verifies none this soon after a restart, so that peers and
-/// etcd can first reveal a disk that is older.
-constexpr Duration kSettleDuration = 5s;
-constexpr Duration kUnprovenReportDuration = 1h;
 
 }  // namespace
 
@@ -27,55 +22,11 @@ Synchronizer::Synchronizer(Replica& replica, Repairer& repairer)
   follow_peers();
 }
 
-int64_t Synchronizer::get_peer_retention_cutoff_unix_ms() const {
-  int64_t cutoff_unix_ms = 0;
-  for (const auto& [node_id, peer] : peers_) {
-    cutoff_unix_ms = std::max(cutoff_unix_ms, peer.last_poll.retention_cutoff_unix_ms());
-  }
-  return cutoff_unix_ms;
-}
-
-bool Synchronizer::have_peers_stayed_verified() const {
-  const TrustState& trust = replica_.trust.get_state();
-  const Time open_time = replica_.disk.get_open_time();
-  Time min_answer_time = open_time;
-  if (replica_.trust.has_seen_move()) {
-    // A peer can have helped to end that move without being scanned by this store.
-    if (trust.get_trust() != pb::TRUST_VERIFIED) return false;
-    min_answer_time = replica_.trust.get_verification_time();
-  } else if (trust.get_trust() != pb::TRUST_VERIFIED &&
-             (replica_.get_held_groups() & ~trust.get_verified_groups(Comparison::kBlobs)).any()) {
-    return false;
-  }
-  const auto has_stayed_verified = [&](const auto& entry) {
-    return entry.second.verification_time < open_time && entry.second.answer_time > min_answer_time;
-  };
-  return last_peer_removal_time_ < open_time && !peers_.empty() &&
-         std::ranges::all_of(peers_, has_stayed_verified);
-}
-
-size_t Synchronizer::count_unproven_groups() const {
-  const Time now = replica_.environment.scheduler.now();
-  return now < last_unproven_time_ + kUnprovenReportDuration ? unproven_groups_.count() : 0;
-}
-
-bool Synchronizer::is_peer_disconnected_from_etcd(const std::string& node_id) const {
-  const auto peer = peers_.find(node_id);
-  return peer != peers_.end() && peer->second.last_poll.is_disconnected_from_etcd();
-}
-
-std::optional<Time> Synchronizer::find_last_answer_time(const pb::PlacedStore& store) const {
-  const auto peer = peers_.find(store.node_id());
-  if (peer == peers_.end() || peer->second.address != store.address() ||
-      peer->second.answer_time == Time::min())
-    return std::nullopt;
-  return peer->second.answer_time;
-}
-
 Detached Synchronizer::follow_peers() {
   for (uint64_t round = 1;; ++round) {
     // One round starts at the earliest time at which its scans verify a restarted store.
-    const Duration settle_delay = get_settle_time() - replica_.environment.scheduler.now();
+    const Duration settle_delay =
+        verifier_.get_settle_time() - replica_.environment.scheduler.now();
     const bool is_settling = replica_.trust.get_trust() != pb::TRUST_VERIFIED &&
                              settle_delay > 0s && settle_delay < 2 * kRoundInterval;
     const Duration delay = round == 1 ? kFirstRoundDelay : kRoundInterval;
@@ -87,7 +38,7 @@ Detached Synchronizer::follow_peers() {
         std::max(kRoundsPerPoll, map->stores_size() / kMaxUnrelatedPollsPerRound);
     for (int index = 0; index < map->stores_size(); ++index) {
       if (map->stores(index).node_id() == replica_.node_id) continue;
-      Peer& peer = peers_[map->stores(index).node_id()];
+      SyncPeer& peer = peers_.find_or_add_peer(map->stores(index).node_id());
       const uint64_t round_count =
           group_peers.contains(index) ? kRoundsPerPoll : unrelated_round_count;
       const bool is_due =
@@ -96,22 +47,13 @@ Detached Synchronizer::follow_peers() {
       peer.poll_round = round;
       synchronize_peer(peer, map->stores(index));
     }
-    remove_former_peers();
-    update_waiting_groups();
+    peers_.remove_former_peers();
+    waiting_groups_ = find_waiting_groups(replica_, peers_);
+    replica_.peers.waiting_groups = waiting_groups_.groups;
   }
 }
 
-void Synchronizer::remove_former_peers() {
-  std::erase_if(peers_, [&](const auto& entry) {
-    const auto& [node_id, peer] = entry;
-    if (peer.is_busy || find_store(*replica_.placement.get_map(), node_id)) return false;
-    replica_.peers.set_responsive(peer.address, true);
-    last_peer_removal_time_ = replica_.environment.scheduler.now();
-    return true;
-  });
-}
-
-Detached Synchronizer::synchronize_peer(Peer& peer, pb::PlacedStore store) {
+Detached Synchronizer::synchronize_peer(SyncPeer& peer, pb::PlacedStore store) {
   if (peer.address != store.address()) {
     replica_.peers.set_responsive(peer.address, true);
     peer.answer_time = Time::min();
@@ -122,11 +64,11 @@ Detached Synchronizer::synchronize_peer(Peer& peer, pb::PlacedStore store) {
   const auto index = find_store(*replica_.placement.get_map(), store.node_id());
   if (status && index)
     status = co_await scan_peer(peer, store.node_id(), select_groups(peer, *index));
-  if (status) update_trust();
+  if (status) verifier_.update_trust();
   peer.is_busy = false;
 }
 
-Future<Status> Synchronizer::poll_peer(Peer& peer, std::string node_id) {
+Future<Status> Synchronizer::poll_peer(SyncPeer& peer, std::string node_id) {
   pb::PollChangesRequest request;
   request.set_incarnation(peer.last_poll.incarnation());
   *request.mutable_disk_version() = peer.disk_version;
@@ -163,14 +105,14 @@ Future<Status> Synchronizer::poll_peer(Peer& peer, std::string node_id) {
   co_return status;
 }
 
-GroupSet Synchronizer::select_groups(const Peer& peer, StoreIndex peer_index) const {
+GroupSet Synchronizer::select_groups(const SyncPeer& peer, StoreIndex peer_index) const {
   const Time now = replica_.environment.scheduler.now();
   Time earliest_start = std::max(replica_.disk.get_incarnation_start(), now - kRescanInterval);
-  if (replica_.trust.get_trust() != pb::TRUST_VERIFIED && now >= get_settle_time()) {
-    earliest_start = std::max(earliest_start, get_settle_time());
+  if (replica_.trust.get_trust() != pb::TRUST_VERIFIED && now >= verifier_.get_settle_time()) {
+    earliest_start = std::max(earliest_start, verifier_.get_settle_time());
   }
   const std::string& node_id = replica_.placement.get_map()->stores(peer_index).node_id();
-  const auto numbers = get_process_numbers(node_id);
+  const auto numbers = peers_.get_process_numbers(node_id);
   const ProcessNumbers& peer_numbers = peer.last_poll.process_numbers();
   GroupSet groups;
   // Until the peer has registered this process, it can form a quorum with an earlier one.
@@ -200,7 +142,7 @@ bool Synchronizer::has_group_moved_since(const pb::PlacementMap& map) const {
              });
 }
 
-Future<GroupSet> Synchronizer::pull_takes(const Peer& peer, std::vector<TakeId> take_ids,
+Future<GroupSet> Synchronizer::pull_takes(const SyncPeer& peer, std::vector<TakeId> take_ids,
                                           MapPointer map) {
   GroupSet failed_groups;
   bool has_timed_out = false;
@@ -218,11 +160,11 @@ Future<GroupSet> Synchronizer::pull_takes(const Peer& peer, std::vector<TakeId> 
   co_return failed_groups;
 }
 
-Future<Status> Synchronizer::scan_peer(Peer& peer, std::string node_id, GroupSet groups) {
+Future<Status> Synchronizer::scan_peer(SyncPeer& peer, std::string node_id, GroupSet groups) {
   if (groups.none()) co_return Status();
   const MapPointer map = replica_.placement.get_map();
   const Time start_time = replica_.environment.scheduler.now();
-  const auto numbers = get_process_numbers(node_id);
+  const auto numbers = peers_.get_process_numbers(node_id);
   const auto record_scan = [&](GroupScans& scans) {
     for (const uint32_t group_index : to_group_indexes(groups)) {
       scans[group_index] = {map->groups(group_index).epoch(),
@@ -234,7 +176,7 @@ Future<Status> Synchronizer::scan_peer(Peer& peer, std::string node_id, GroupSet
   compared_state_count_ += comparison.get_copied_state_count();
   if (!unsealed_takes) co_return unsealed_takes.error();
   record_scan(peer.state_scans);
-  update_trust();
+  verifier_.update_trust();
   const GroupSet failed_groups = co_await pull_takes(peer, *unsealed_takes, map);
   groups &= ~failed_groups;
   if (groups.none()) co_return Status();
@@ -243,118 +185,6 @@ Future<Status> Synchronizer::scan_peer(Peer& peer, std::string node_id, GroupSet
   record_scan(peer.scans);
   peer.stale_groups &= ~groups;
   co_return status;
-}
-
-std::pair<uint64_t, uint64_t> Synchronizer::get_process_numbers(const std::string& node_id) const {
-  const ProcessRegistry& processes = replica_.processes;
-  return {processes.get_number(replica_.node_id), processes.get_number(node_id)};
-}
-
-Time Synchronizer::get_settle_time() const {
-  return replica_.disk.get_incarnation_start() + kSettleDuration;
-}
-
-std::vector<Vote> Synchronizer::list_votes(uint32_t group_index, Comparison comparison,
-                                           Time earliest_start,
-                                           std::optional<uint64_t> epoch) const {
-  const pb::PlacementMap& map = *replica_.placement.get_map();
-  std::vector<Vote> votes;
-  for (const StoreIndex index : get_holders(map.groups(group_index))) {
-    const std::string& node_id = map.stores(index).node_id();
-    if (node_id == replica_.node_id)
-      votes.push_back({index, replica_.trust.get_group_trust(group_index, comparison)});
-    const auto peer = peers_.find(node_id);
-    if (peer == peers_.end()) continue;
-    const GroupScan& scan = (comparison == Comparison::kStates ? peer->second.state_scans
-                                                               : peer->second.scans)[group_index];
-    if (scan.epoch == epoch.value_or(scan.epoch) && scan.start_time >= earliest_start &&
-        scan.process_numbers == get_process_numbers(node_id))
-      votes.push_back({index, scan.trust});
-  }
-  return votes;
-}
-
-void Synchronizer::update_group_trust(uint32_t group_index, Comparison comparison) {
-  if (replica_.trust.get_group_trust(group_index, comparison) == pb::TRUST_VERIFIED) return;
-  const pb::PlacementGroup& group = replica_.placement.get_map()->groups(group_index);
-  std::vector<Vote> votes =
-      list_votes(group_index, comparison, replica_.disk.get_incarnation_start());
-  std::erase_if(votes, [](const Vote& vote) { return vote.trust != pb::TRUST_VERIFIED; });
-  if (!has_read_quorum(group, votes))
-    votes = list_votes(group_index, comparison, get_settle_time());
-  if (!has_read_quorum(group, votes)) return;
-  replica_.trust.mark_group_verified(group_index, comparison);
-  if (!depends_on_unverified_disk(group, votes)) return;
-  if (count_unproven_groups() == 0) {
-    unproven_groups_.reset();
-    log_error(
-        "store {} rebuilds a placement group in which one replica is empty and a second is not "
-        "verified. If that one's disk is an older one, writes that only those two had are missing. "
-        "Keep the empty store's former disk (docs/runbooks/store-down.md)",
-        replica_.node_id);
-  }
-  unproven_groups_.set(group_index);
-  last_unproven_time_ = replica_.environment.scheduler.now();
-}
-
-void Synchronizer::update_trust() {
-  const bool is_store_verified = replica_.trust.get_trust() == pb::TRUST_VERIFIED;
-  const GroupSet groups =
-      is_store_verified ? replica_.trust.get_unsynchronized_groups() : replica_.get_held_groups();
-  for (const uint32_t group_index : to_group_indexes(groups)) {
-    const pb::PlacementGroup& group = replica_.placement.get_map()->groups(group_index);
-    for (const Comparison comparison : {Comparison::kStates, Comparison::kBlobs}) {
-      update_group_trust(group_index, comparison);
-      // Acknowledgements need not wait for the verification, but the end of a move must.
-      if (comparison == Comparison::kBlobs &&
-          replica_.trust.get_group_trust(group_index, comparison) != pb::TRUST_VERIFIED)
-        continue;
-      const std::vector<Vote> votes =
-          list_votes(group_index, comparison, replica_.disk.get_incarnation_start(), group.epoch());
-      if (has_read_quorum(group, votes)) replica_.trust.mark_compared(group_index, comparison);
-    }
-  }
-  const GroupSet& verified_groups =
-      replica_.trust.get_state().get_verified_groups(Comparison::kBlobs);
-  if (!is_store_verified && (groups & ~verified_groups).none() && file_checker_.has_checked_files())
-    replica_.trust.mark_verified();
-  const uint64_t quarantine_id = replica_.disk.get_state().quarantine_id;
-  if (quarantine_id != 0 && have_peers_stayed_verified())
-    replica_.metadata.mark_quarantine_compared(quarantine_id);
-}
-
-void Synchronizer::update_waiting_groups() {
-  const MapPointer map = replica_.placement.get_map();
-  const TrustState& trust = replica_.trust.get_state();
-  // By store index. A peer that has not been polled yet counts as recovering.
-  std::vector<const pb::PollChangesResponse*> polls(map->stores_size());
-  std::vector<bool> is_silent(map->stores_size());
-  bool is_healthy = trust.get_trust() == pb::TRUST_VERIFIED;
-  for (int index = 0; index < map->stores_size(); ++index) {
-    const auto peer = peers_.find(map->stores(index).node_id());
-    if (peer == peers_.end()) continue;
-    polls[index] = &peer->second.last_poll;
-    is_silent[index] = replica_.peers.unresponsive_addresses.contains(peer->second.address);
-    is_healthy &= !is_silent[index] && polls[index]->trust() == pb::TRUST_VERIFIED;
-  }
-  waiting_group_counts_.clear();
-  GroupSet waiting_groups;
-  std::vector<Vote> votes;
-  for (const uint32_t group_index :
-       to_group_indexes(is_healthy ? GroupSet() : replica_.get_held_groups())) {
-    votes.clear();
-    for (const StoreIndex index : map->groups(group_index).store_indexes()) {
-      if (is_silent[index]) continue;
-      votes.push_back({index, polls[index] != nullptr
-                                  ? get_group_trust(*polls[index], group_index)
-                                  : trust.get_group_trust(group_index, Comparison::kBlobs)});
-    }
-    for (const StoreIndex index : find_awaited_stores(map->groups(group_index), votes)) {
-      ++waiting_group_counts_[map->stores(index).node_id()];
-      waiting_groups.set(group_index);
-    }
-  }
-  replica_.peers.waiting_groups = waiting_groups;
 }
 
 }  // namespace cuckoo::store

@@ -7,7 +7,7 @@
 namespace cuckoo::store {
 
 /// Decides in which placement groups this store counts. Restarts, resets of the disk, older disks,
-/// replaced processes and moves lower its trust, and only the Synchronizer's comparisons raise it.
+/// replaced processes and moves lower its trust, and only the GroupVerifier raises it.
 /// See "Trust and quorums" in docs/take-store.md.
 class TrustMachine {
  public:
