@@ -13,19 +13,12 @@ constexpr Duration kMaxGrowthLatency = kAppendTimeout / 3;
 constexpr size_t kMaxBatchBytes = 256 << 10;
 constexpr size_t kTypicalBatchChunkCount = 28;
 constexpr size_t kMinWindowBytes = 96 << 10;
-constexpr Duration kProbeInterval = 350ms;
-/// A store that has answered nothing this long after a probe is sent probes only.
-constexpr Duration kProbeTimeout = 750ms;
-/// How long after is_writable() a room's replicas count as needed.
-constexpr Duration kNeededDuration = 5s;
 /// Each send retries this many bytes plus this fraction of the unsaved ones. A backlog of 60 s then
 /// clears in under 30 s, at no more than seven times the live rate.
 constexpr size_t kBacklogBaseBytes = 256 << 10;
 constexpr size_t kBacklogDivisor = 200;
 constexpr Duration kMaxLiveChunkAge = 500ms;
 constexpr Duration kBacklogRefusalAge = 2s;
-/// New rooms are refused once over this fraction of the usable groups is slow, or low on space.
-constexpr size_t kRefusalGroupDivisor = 10;
 
 /// Appends the tag and the size that precede the bytes of a protobuf field.
 void append_field_start(std::string& output, uint8_t field_number, size_t size) {
@@ -52,13 +45,12 @@ std::string serialize_request_start(const pb::Chunk& chunk_without_blob, size_t 
 }  // namespace
 
 void ChunkReplicator::set_map(MapPointer map) {
-  map_ = std::move(map);
+  health_.set_map(std::move(map));
   const auto previous_links = std::exchange(links_, {});
-  for (const pb::PlacedStore& store : map_->stores()) {
-    const auto previous = std::ranges::find(previous_links, store.address(), &StoreLink::address);
+  for (const std::shared_ptr<StoreHealth>& store : health_.get_stores()) {
+    const auto previous = std::ranges::find(previous_links, store, &StoreLink::store);
     links_.push_back(previous == previous_links.end() ? std::make_shared<StoreLink>() : *previous);
-    links_.back()->address = store.address();
-    links_.back()->node_id = store.node_id();
+    links_.back()->store = store;
   }
 }
 
@@ -87,14 +79,15 @@ std::deque<ChunkReplicator::ChunkPointer>& ChunkReplicator::prepare_backlog(Pend
 }
 
 bool ChunkReplicator::try_start_attempt(const ChunkPointer& chunk, Time now) {
-  if (!map_) return false;
-  const pb::PlacementGroup& group = get_group(*map_, chunk->room_id);
+  if (!get_map()) return false;
+  const pb::PlacementGroup& group = get_group(*get_map(), chunk->room_id);
   const auto is_open = [&](StoreIndex index) {
     const StoreLink& link = *links_[index];
-    return now < link.accepting_until && link.window_bytes < link.window_limit;
+    return now < link.store->accepting_until && link.window_bytes < link.window_limit;
   };
   const size_t counted_count = std::ranges::count_if(get_replicas(group), [&](StoreIndex index) {
-    return is_open(index) && links_[index]->is_writable(get_group_index(chunk->room_id), now);
+    return is_open(index) &&
+           links_[index]->store->is_writable(get_group_index(chunk->room_id), now);
   });
   if (counted_count < kWriteQuorum) return false;
   chunk->synced_count = 0;
@@ -139,27 +132,11 @@ void ChunkReplicator::retry_backlog(Time now) {
   }
 }
 
-/// Stores that no room needs share one probe per send, or four if they are unhealthy, whatever
-/// their number. So a store that catches up does not get more probes in a larger cluster either.
-Duration ChunkReplicator::get_probe_interval(const StoreLink& link, Time now) const {
-  constexpr int kUnhealthyProbesPerSend = 4;
-  const bool is_healthy = now < link.accepting_until && !link.is_slow && !link.is_low_on_space &&
-                          link.uncounted_groups.none() && link.waiting_groups.none();
-  if (now < link.needed_until) return kProbeInterval;
-  return std::max<Duration>(kProbeInterval, kSendInterval * std::ssize(links_) /
-                                                (is_healthy ? 1 : kUnhealthyProbesPerSend));
-}
-
 void ChunkReplicator::send_batches() {
   const Time now = environment_.scheduler.now();
   retry_backlog(now);
   for (const auto& link : links_) {
-    if (now >= link->contact_time + get_probe_interval(*link, now)) {
-      // A probe does not wait for the disk, so it tells a slow store from a silent one.
-      link->contact_time = now;
-      link->accepting_until = std::min(link->accepting_until, now + kProbeTimeout);
-      send_batch(link, {});
-    }
+    if (link->store->take_probe_turn(now, links_.size())) send_batch(link, {});
   }
   flush_batches();
 }
@@ -176,7 +153,7 @@ Detached ChunkReplicator::send_batch(std::shared_ptr<StoreLink> link, Batch batc
   parts.insert(parts.begin(), std::make_shared<std::string>(batch.header.SerializeAsString()));
   const std::string method = batch.header.GetTypeName();
   const auto sent_batch = link->sent_batches.insert(link->sent_batches.end(), std::move(batch));
-  auto call = environment_.transport.call_with_parts(link->address, method,
+  auto call = environment_.transport.call_with_parts(link->store->address, method,
                                                      std::exchange(parts, {}), kAppendTimeout);
   const Time send_time = environment_.scheduler.now();
   const Result<std::string> reply = co_await call;
@@ -193,15 +170,15 @@ Detached ChunkReplicator::send_batch(std::shared_ptr<StoreLink> link, Batch batc
   pb::AppendResponse response;
   const bool is_answered = reply && latency <= kAppendTimeout && response.ParseFromString(*reply) &&
                            response.outcomes_size() == std::ssize(chunks);
-  link->is_full = reply.has_error(ErrorCode::kNoCapacity);
+  link->store->is_full = reply.has_error(ErrorCode::kNoCapacity);
   if (is_answered) {
-    update_health(*link, response);
+    record_response(*link->store, response);
   } else if (!reply && !reply.has_error(ErrorCode::kUnknownOutcome)) {
-    link->accepting_until = Time::min();
+    link->store->accepting_until = Time::min();
   }
   if (chunks.empty()) co_return;
   const auto acknowledgement = std::make_shared<const Acknowledgement>(
-      link->node_id, std::move(*response.mutable_process_numbers()));
+      link->store->node_id, std::move(*response.mutable_process_numbers()));
   std::vector<ChunkPointer> saved_chunks;
   saved_chunks.reserve(chunks.size());
   for (size_t index = 0; index < chunks.size(); ++index) {
@@ -218,24 +195,19 @@ void ChunkReplicator::report_saved_chunks(const std::vector<ChunkPointer>& chunk
   for (const ChunkPointer& chunk : chunks) {
     saved_receipts.insert(saved_receipts.end(), chunk->receipts.begin(), chunk->receipts.end());
     if (chunk->saved_flag) *chunk->saved_flag = true;
-    saved_chunks_[chunk->room_id].push_back(chunk->name);
+    saved_chunks_.add_chunk(chunk->room_id, chunk->name);
     release_chunk(*chunk);
   }
   for (const ReceiptRange& range : saved_receipts) saved_frame_count_ += range.count;
   if (!saved_receipts.empty()) callbacks_.handle_saved_frames(saved_receipts);
 }
 
-void ChunkReplicator::update_health(StoreLink& link, const pb::AppendResponse& response) {
+void ChunkReplicator::record_response(StoreHealth& store, const pb::AppendResponse& response) {
   const Time now = environment_.scheduler.now();
-  link.accepting_until = Time::max();
-  link.contact_time = now;
-  link.is_slow = response.is_slow();
-  link.is_low_on_space = response.is_low_on_space();
-  link.uncounted_groups = to_group_set(response.uncounted_groups());
-  link.waiting_groups = to_group_set(response.waiting_groups());
-  if (response.map_version() > map_->version() && now >= next_map_fetch_time_) {
-    next_map_fetch_time_ = now + kProbeInterval;
-    callbacks_.fetch_map(link.address);
+  store.record_response(now, response);
+  if (response.map_version() > get_map()->version() && now >= next_map_fetch_time_) {
+    next_map_fetch_time_ = now + StoreHealth::kProbeInterval;
+    callbacks_.fetch_map(store.address);
   }
 }
 
@@ -278,28 +250,8 @@ void ChunkReplicator::release_chunk(PendingChunk& chunk) {
   chunk.bytes = nullptr;
 }
 
-BlobKeys ChunkReplicator::list_saved_chunks(TakeId take_id) const {
-  BlobKeys keys;
-  const auto room = saved_chunks_.find(take_id.room_id);
-  if (room == saved_chunks_.end()) return keys;
-  for (const ChunkName& name : room->second) {
-    if (name.take_number == take_id.number) keys.push_back(name.key);
-  }
-  std::ranges::sort(keys);
-  keys.erase(std::ranges::unique(keys).begin(), keys.end());
-  return keys;
-}
-
-void ChunkReplicator::forget_saved_chunks(TakeId take_id) {
-  const auto room = saved_chunks_.find(take_id.room_id);
-  if (room == saved_chunks_.end()) return;
-  std::erase_if(room->second,
-                [&](const ChunkName& name) { return name.take_number == take_id.number; });
-  if (room->second.empty()) saved_chunks_.erase(room);
-}
-
 void ChunkReplicator::drop_room(RoomId room_id) {
-  saved_chunks_.erase(room_id);
+  saved_chunks_.forget_room(room_id);
   const auto drop_chunk = [&](const ChunkPointer& chunk) {
     if (chunk->room_id == room_id) release_chunk(*chunk);
     return chunk->room_id == room_id;
@@ -313,85 +265,11 @@ void ChunkReplicator::drop_room(RoomId room_id) {
   if (entry->second.empty()) backlog_.erase(entry);
 }
 
-std::vector<std::string> ChunkReplicator::get_writable_addresses(RoomId room_id,
-                                                                 bool excludes_slow) const {
-  std::vector<std::string> addresses;
-  if (!map_) return addresses;
-  for (const StoreIndex index : get_replicas(get_group(*map_, room_id))) {
-    const StoreLink& link = *links_[index];
-    if (!link.is_writable(get_group_index(room_id), environment_.scheduler.now())) continue;
-    if (!excludes_slow || !link.is_slow) addresses.push_back(link.address);
-  }
-  return addresses;
-}
-
-std::vector<std::string> ChunkReplicator::get_full_addresses(RoomId room_id) const {
-  std::vector<std::string> addresses;
-  if (!map_) return addresses;
-  for (const StoreIndex index : get_replicas(get_group(*map_, room_id))) {
-    if (links_[index]->is_full) addresses.push_back(links_[index]->address);
-  }
-  return addresses;
-}
-
-bool ChunkReplicator::has_healthy_quorum(uint32_t group_index, Time now,
-                                         bool StoreLink::* defect) const {
-  const auto replicas = get_replicas(map_->groups(group_index));
-  const size_t healthy_count = std::ranges::count_if(replicas, [&](StoreIndex index) {
-    const StoreLink& link = *links_[index];
-    return link.is_writable(group_index, now) && (defect == nullptr || !(link.*defect));
-  });
-  return healthy_count >= kWriteQuorum;
-}
-
-bool ChunkReplicator::is_writable(RoomId room_id) const {
-  if (!map_) return false;
-  const Time now = environment_.scheduler.now();
-  for (const StoreIndex index : get_replicas(get_group(*map_, room_id))) {
-    links_[index]->needed_until = now + kNeededDuration;
-  }
-  return has_healthy_quorum(get_group_index(room_id), now, nullptr);
-}
-
-GroupSet ChunkReplicator::get_unusable_groups() const {
-  if (!map_) return ~GroupSet();
-  const Time now = environment_.scheduler.now();
-  GroupSet groups;
-  for (uint32_t group_index = 0; group_index < kGroupCount; ++group_index) {
-    const auto is_usable = [&](StoreIndex index) {
-      const StoreLink& link = *links_[index];
-      return link.is_writable(group_index, now) && !link.waiting_groups[group_index];
-    };
-    const auto replicas = get_replicas(map_->groups(group_index));
-    groups[group_index] = std::cmp_less(std::ranges::count_if(replicas, is_usable), kWriteQuorum);
-  }
-  return groups;
-}
-
-std::string ChunkReplicator::get_refusal_reason() const {
-  if (!map_) return make_no_map_error().message;
-  const Time now = environment_.scheduler.now();
-  const GroupSet unusable_groups = get_unusable_groups();
-  if (unusable_groups.all()) return "too few stores accept writes";
-  const auto affects_too_many_groups = [&](bool StoreLink::* defect) {
-    size_t affected_count = 0;
-    for (uint32_t group_index = 0; group_index < kGroupCount; ++group_index) {
-      if (!unusable_groups[group_index] && !has_healthy_quorum(group_index, now, defect))
-        ++affected_count;
-    }
-    return affected_count * kRefusalGroupDivisor > kGroupCount - unusable_groups.count();
-  };
-  if (affects_too_many_groups(&StoreLink::is_low_on_space))
-    return "the stores are low on disk space";
-  if (affects_too_many_groups(&StoreLink::is_slow)) return "the stores' disks are slow";
-  return "";
-}
-
 WriterStatus ChunkReplicator::get_status() const {
   const Time now = environment_.scheduler.now();
-  const bool is_behind = map_ && std::ranges::any_of(backlog_, [&](const auto& entry) {
+  const bool is_behind = get_map() && std::ranges::any_of(backlog_, [&](const auto& entry) {
                            return now - entry.second.front()->creation_time > kBacklogRefusalAge &&
-                                  has_healthy_quorum(entry.first, now, nullptr);
+                                  health_.has_healthy_quorum(entry.first, now);
                          });
   return {saved_frame_count_, failed_attempt_count_, unsaved_bytes_, is_behind};
 }

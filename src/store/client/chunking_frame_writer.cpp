@@ -183,7 +183,7 @@ void ChunkingFrameWriter::release_room(RoomId room_id) {
 
 void ChunkingFrameWriter::forget_take(TakeId take_id) {
   charged_blob_counts_.erase(take_id);
-  replicator_.forget_saved_chunks(take_id);
+  replicator_.get_saved_chunks().forget_take(take_id);
 }
 
 WriterStatus ChunkingFrameWriter::get_status() const {

@@ -23,7 +23,7 @@ class ChunkingFrameWriter final : public FrameWriter {
   void send_chunks() override;
   void set_map(MapPointer map) override { replicator_.set_map(std::move(map)); }
   [[nodiscard]] BlobKeys list_saved_chunks(TakeId take_id) const override {
-    return replicator_.list_saved_chunks(take_id);
+    return replicator_.get_saved_chunks().list_chunks(take_id);
   }
   void forget_take(TakeId take_id) override;
   [[nodiscard]] WriterStatus get_status() const override;

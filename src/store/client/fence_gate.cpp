@@ -7,7 +7,8 @@ using google::protobuf::Arena;
 void FenceGate::add_chunk(ClaimedChunk chunk) {
   const TakeId take_id = chunk.get_take_id();
   // The mixer's memory cap does not allow for the spare capacity of a backlog.
-  if (!replicator_.is_writable(take_id.room_id)) chunk.chunk.mutable_blob()->shrink_to_fit();
+  if (!replicator_.get_health().is_writable(take_id.room_id))
+    chunk.chunk.mutable_blob()->shrink_to_fit();
   chunk.creation_time = environment_.scheduler.now();
   waiting_chunks_[take_id].push_back(std::move(chunk));
 }
@@ -28,11 +29,11 @@ void FenceGate::start_round() {
   round.checks.reserve(waiting_chunks_.size());
   std::map<StoreIndex, StoreQuery> queries;
   for (auto& [take_id, chunks] : waiting_chunks_) {
-    if (!replicator_.is_writable(take_id.room_id)) continue;
+    if (!replicator_.get_health().is_writable(take_id.room_id)) continue;
     TakeCheck& check = round.checks.emplace_back(TakeCheck{take_id, std::exchange(chunks, {})});
     const pb::PlacementGroup& group = get_group(*map, take_id.room_id);
     for (const StoreIndex index : get_replicas(group)) {
-      if (!replicator_.is_store_writable(index, take_id.room_id)) continue;
+      if (!replicator_.get_health().is_store_writable(index, take_id.room_id)) continue;
       ++check.pending_count;
       StoreQuery& query = queries[index];
       if (query.request == nullptr) {

@@ -92,9 +92,11 @@ class ChunkingTakeWriter final : public TakeWriter {
     const TakeId take_id{room_id, description.number()};
     BlobKeys other_keys;
     if (other_writers_ != nullptr) other_keys = co_await other_writers_->list_saved_chunks(take_id);
-    std::vector<std::string> addresses = replicator_.get_writable_addresses(room_id, true);
-    if (addresses.empty()) addresses = replicator_.get_writable_addresses(room_id, false);
-    if (addresses.empty()) addresses = replicator_.get_full_addresses(room_id);
+    std::vector<std::string> addresses =
+        replicator_.get_health().get_writable_addresses(room_id, true);
+    if (addresses.empty())
+      addresses = replicator_.get_health().get_writable_addresses(room_id, false);
+    if (addresses.empty()) addresses = replicator_.get_health().get_full_addresses(room_id);
     if (addresses.empty()) {
       co_await environment_.scheduler.sleep_for(FrameWriter::kSendInterval);
       co_return Error{ErrorCode::kUnavailable, "none of the take's replicas accepts writes"};
@@ -120,13 +122,13 @@ class ChunkingTakeWriter final : public TakeWriter {
   }
 
   [[nodiscard]] bool is_writable(RoomId room_id) const override {
-    return replicator_.is_writable(room_id);
+    return replicator_.get_health().is_writable(room_id);
   }
   [[nodiscard]] GroupSet get_unusable_groups() const override {
-    return replicator_.get_unusable_groups();
+    return replicator_.get_health().get_unusable_groups();
   }
   [[nodiscard]] std::string get_refusal_reason() const override {
-    std::string reason = replicator_.get_refusal_reason();
+    std::string reason = replicator_.get_health().get_refusal_reason();
     if (reason.empty() && add_other_statuses(replicator_.get_status()).is_behind)
       return "the stores are behind with saving frames";
     return reason;
