@@ -1,15 +1,8 @@
 #pragma once
 
-#include <rocksdb/db.h>
-
-#include <boost/container/string.hpp>
-#include <boost/unordered/unordered_flat_map.hpp>
-#include <mutex>
-
 #include "base/time.h"
 #include "store/disk/compactor.h"
-#include "store/disk/log_gap_filter.h"
-#include "store/disk/record_purger.h"
+#include "store/disk/disk_job.h"
 
 namespace cuckoo::store {
 
@@ -24,9 +17,9 @@ class Database {
 
   rocksdb::Status open_files();
   /// Needs no free space. Only run_read() may follow.
-  rocksdb::Status open_files_read_only();
+  rocksdb::Status open_files_read_only() { return index_.open_files_read_only(); }
   /// True if open_files() dropped the writes from a corrupt or missing log record on.
-  [[nodiscard]] bool has_lost_writes() const { return has_lost_writes_; }
+  [[nodiscard]] bool has_lost_writes() const { return index_.has_lost_writes(); }
 
   rocksdb::Status run_write(const ChunkStore::WriteJob& job);
   rocksdb::Status run_read(const ChunkStore::ReadJob& job);
@@ -35,24 +28,13 @@ class Database {
   /// compaction is to run first.
   Result<bool> erase_dead_extents(uint64_t free_bytes);
   /// For the thread that erases. See RecordPurger::purge_records().
-  rocksdb::Status purge_records(uint64_t free_bytes, std::atomic<bool>& is_canceled);
+  rocksdb::Status purge_records(uint64_t free_bytes, std::atomic<bool>& is_canceled) {
+    return index_.purge_records(free_bytes, is_canceled);
+  }
   /// For the thread that erases. See Compactor::plan_step().
   ChunkStore::WriteJob plan_compaction_step(uint64_t free_bytes);
 
  private:
-  class FailureLatch;
-  class Transaction;
-  using RecordCache = boost::unordered_flat_map<std::string, std::string>;
-  /// Two keys of a take, without their prefix, between which it has no blob. Unlike std::string,
-  /// the type holds those 16 bytes inline.
-  struct KeyGap {
-    boost::container::string previous;
-    boost::container::string next;
-  };
-
-  rocksdb::Status open_index(rocksdb::WALRecoveryMode recovery_mode);
-  /// Runs `change` while no other one runs, unless the index has failed before.
-  rocksdb::Status change_index(const std::function<rocksdb::Status()>& change);
   /// Queues one segment's retired blobs for erasure. Returns false if none are due.
   Result<bool> queue_retired_blobs(uint64_t free_bytes);
   /// Empties the write buffer and the caches, so that their size depends on the load, not on
@@ -61,21 +43,13 @@ class Database {
 
   const std::filesystem::path directory_;
   rocksdb::Env& environment_;
-  std::shared_ptr<FailureLatch> failure_latch_;
-  std::mutex change_mutex_;
-  LogGapFilter log_gap_filter_;
-  const std::shared_ptr<RecordPurger> purger_ = std::make_shared<RecordPurger>();
-  std::unique_ptr<rocksdb::DB> index_;
-  bool has_lost_writes_ = false;
+  RecordIndex index_;
   SegmentLog log_;
   Compactor compactor_{log_};
-  /// Records that write jobs have read: every append reads its take's state.
-  RecordCache record_cache_;
-  /// By take prefix, the gap after the take's newest blob. Its next chunks need no lookup.
-  boost::unordered_flat_map<std::string, KeyGap> key_gaps_;
+  WriteCache write_cache_;
   Time next_flush_time_;
-  /// Increases before each erasure, so that a reader notices one that overtakes it.
   std::atomic<uint64_t> erasure_count_ = 0;
+  const JobFiles files_{index_, log_, environment_, erasure_count_};
   /// The erasure continues from this extent.
   Extent erasure_cursor_;
 };
