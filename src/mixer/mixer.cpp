@@ -32,8 +32,7 @@ class MixerNode final : public Mixer {
             environment, [this] { return take_writer_->confirm_etcd(environment_.random()); }, 0),
         peers_(environment, directory, options_.threads.size() * options_.thread_seat_limit,
                options_.failover_reserve),
-        planner_(peers_, environment.random, options_.threads.size(),
-                 static_cast<int>(options_.thread_seat_limit)),
+        planner_(peers_, options_.threads.size(), static_cast<int>(options_.thread_seat_limit)),
         context_{
             confirmation_.get_environment(), directory, options_, *take_writer_, peers_, planner_},
         counters_(options_.threads.size()),

@@ -4,9 +4,9 @@
 
 #include "cluster/relay.h"
 #include "cluster/shared_lease.h"
-#include "mixer/admission/capacity_planner.h"
 #include "mixer/admission/control_load.h"
 #include "mixer/admission/seal_queue.h"
+#include "mixer/admission/standby_selector.h"
 #include "mixer/commands/record_commit.h"
 #include "mixer/commands/write_pacer.h"
 #include "mixer/failover/quiet_rooms.h"
@@ -52,6 +52,7 @@ struct MixerContext {
   RoomCounts room_counts;
   /// Rooms whose link reports have changed since they were last sent to the standbys.
   std::set<RoomId> unshared_link_room_ids;
+  StandbySelector standby_selector{planner, peers, environment.random};
   CommitEstimate commit_estimate;
   WritePacer write_pacer{environment.scheduler};
   cluster::RelayTransport relay{environment, directory};

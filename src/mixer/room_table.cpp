@@ -96,7 +96,8 @@ Future<Result<pb::RoomState>> RoomTable::create_room(pb::CreateRoomRequest reque
   if (thread_index) {
     placement.set_epoch(protocol::make_epoch(1, threads_[*thread_index].get_endpoint().id()));
     *placement.add_mixers() = threads_[*thread_index].get_endpoint();
-    for (const auto* standby : context_.planner.choose_standbys({*thread_index, seat_price})) {
+    for (const auto* standby :
+         context_.standby_selector.choose_standbys({*thread_index, seat_price})) {
       *placement.add_mixers() = *standby;
       context_.planner.record_new_standby(*standby, static_cast<int>(seat_count));
     }

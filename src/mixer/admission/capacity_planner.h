@@ -5,10 +5,8 @@
 
 namespace cuckoo::mixer {
 
-/// These point into a room's record or a peer's status, so they must not outlive a suspension.
-using Endpoints = std::vector<const pb::MixerEndpoint*>;
-
-/// Accounts for the seats that this mixer serves, and chooses threads and standbys for them.
+/// Accounts for the seats that this mixer serves, against its threads' capacity and its
+/// peers' quotas.
 ///
 /// Each peer may name a thread as first standby for that peer's load share of the thread's
 /// capacity, and the thread keeps a reserve for the largest shares. So standbys need no
@@ -25,18 +23,18 @@ class CapacityPlanner {
     uint32_t drain_target_id = 0;
   };
 
-  struct StandbyRequest {
-    size_t thread_index = 0;
-    int seat_count = 0;
-    /// Present standbys that work, by rank.
-    Endpoints healthy;
-    /// Mixers to use only if no other is available.
-    Endpoints suspect;
-    /// The first of `healthy` stays first, whatever its quota.
-    bool keeps_first_standby = false;
+  /// A peer's thread that can be a standby.
+  struct Candidate {
+    const pb::PeerStatus::Thread* thread = nullptr;
+    std::string_view rack;
+    /// The quota that the peer thread grants this mixer, minus what is used.
+    int unused_quota = 0;
+    int free_standby_seats = std::numeric_limits<int>::max();
+    /// At most 0 if the peer lacks the stores and another has them: a room would leave it again.
+    int seats_below_limit = 0;
   };
 
-  CapacityPlanner(const PeerSet& peers, Random& random, size_t thread_count, int thread_seat_limit);
+  CapacityPlanner(const PeerSet& peers, size_t thread_count, int thread_seat_limit);
 
   /// Returns the least loaded thread that can admit a new room.
   [[nodiscard]] std::optional<size_t> choose_thread(int seat_count) const;
@@ -44,19 +42,11 @@ class CapacityPlanner {
   [[nodiscard]] std::optional<size_t> choose_recovery_thread(int seat_count) const;
   [[nodiscard]] size_t find_least_loaded_thread() const;
 
-  /// Returns up to two standbys. The room's own reservation must not be counted at the time.
-  Endpoints choose_standbys(const StandbyRequest& request);
-  /// The same, with a first standby that has free seats to take the room over permanently.
-  /// Returns nothing if every peer that answers is at its seat limit.
-  std::optional<Endpoints> choose_drain_standbys(const StandbyRequest& request);
-  /// Replaces one of `request.healthy` that is at its seat limit by a peer that could take the
-  /// room.
-  void replace_full_standby(StandbyRequest& request) const;
   /// Counts the seats against the space that `standby` last reported.
   void record_new_standby(const pb::MixerEndpoint& standby, int seat_count);
 
   /// True if the thread is above its capacity and a peer has free seats for the room, besides those
-  /// of the rooms that are moving already. choose_drain_standbys() then names that peer. Moves
+  /// of the rooms that are moving already. StandbySelector then names that peer. Moves
   /// begin only at a large imbalance, and then continue until the thread is within its capacity.
   bool try_start_move(size_t thread_index, int seat_count);
   /// True if the thread stays above its seat limit after the moves that have begun, and a peer has
@@ -85,33 +75,20 @@ class CapacityPlanner {
   /// The largest loss, up to the reserved one, for which every thread has the free seats.
   [[nodiscard]] pb::MixerLoss find_covered_loss() const;
 
- private:
-  struct Candidate {
-    const pb::PeerStatus::Thread* thread = nullptr;
-    std::string_view rack;
-    /// The quota that the peer thread grants this mixer, minus what is used.
-    int unused_quota = 0;
-    int free_standby_seats = std::numeric_limits<int>::max();
-    /// At most 0 if the peer lacks the stores and another has them: a room would leave it again.
-    int seats_below_limit = 0;
-  };
-
-  [[nodiscard]] int compute_thread_capacity(pb::MixerLoss loss) const;
-  /// Negative while the peers together hold seats above their capacity, which will move here.
-  [[nodiscard]] int sum_peer_free_seats() const;
+  [[nodiscard]] int get_thread_seats(size_t thread_index) const {
+    return thread_seats_[thread_index];
+  }
+  [[nodiscard]] int get_first_standby_seats(const pb::PeerStatus::Thread& thread) const;
   /// Seats that go or have gone from this mixer to `thread`, and are not in its status yet.
   [[nodiscard]] int count_outgoing_seats(const pb::PeerStatus::Thread& thread) const;
   [[nodiscard]] std::vector<Candidate> list_candidates(size_t thread_index) const;
-  /// The quotas cover only a thread's capacity. If it holds more, this replaces them by shares of
-  /// all its seats, in proportion to the seats that each candidate has below its limit.
-  void scale_quotas(size_t thread_index, std::vector<Candidate>& candidates) const;
-  [[nodiscard]] int get_first_standby_seats(const pb::PeerStatus::Thread& thread) const;
-  [[nodiscard]] std::vector<Candidate> list_trusted_candidates(const StandbyRequest& request) const;
-  Endpoints complete_standbys(const StandbyRequest& request, std::vector<Candidate> candidates,
-                              const Candidate* first);
+
+ private:
+  [[nodiscard]] int compute_thread_capacity(pb::MixerLoss loss) const;
+  /// Negative while the peers together hold seats above their capacity, which will move here.
+  [[nodiscard]] int sum_peer_free_seats() const;
 
   const PeerSet& peers_;
-  Random& random_;
   const int thread_seat_limit_;
   int tunnel_seats_ = 0;
   std::vector<int> thread_seats_;

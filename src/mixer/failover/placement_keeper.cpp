@@ -104,8 +104,8 @@ bool PlacementKeeper::is_suspect(const pb::MixerEndpoint& standby) const {
 
 std::optional<pb::Placement> PlacementKeeper::plan_placement() {
   const pb::RoomState& state = room_.get_state();
-  CapacityPlanner::StandbyRequest request{room_.get_thread().get_index(),
-                                          protocol::get_seat_price(state.settings())};
+  StandbyRequest request{room_.get_thread().get_index(),
+                         protocol::get_seat_price(state.settings())};
   for (const pb::MixerEndpoint& endpoint : state.placement().mixers()) {
     if (endpoint.node_id() == context_.directory.get_self().id() ||
         context_.peers.has_left(endpoint) || standby_sync_.has_refused(endpoint.id()))
@@ -128,21 +128,21 @@ std::optional<pb::Placement> PlacementKeeper::plan_placement() {
   if (health_reporter_.get_primary_health().has_lost_stores && !handover_.is_draining() &&
       !request.healthy.empty()) {
     // The room needs a standby that accepts it, whatever the quotas.
-    context_.planner.replace_full_standby(request);
+    context_.standby_selector.replace_full_standby(request);
     request.keeps_first_standby = true;
     placement.set_needs_full_standby(!context_.planner.has_peer_reserve(request.thread_index, 1));
   }
   handover_.set_target(0);
   seats_.update_reservation(0);
-  CapacityPlanner& planner = context_.planner;
-  auto standbys = handover_.is_draining() ? planner.choose_drain_standbys(request) : std::nullopt;
+  StandbySelector& selector = context_.standby_selector;
+  auto standbys = handover_.is_draining() ? selector.choose_drain_standbys(request) : std::nullopt;
   handover_.set_target(standbys && !standbys->empty() ? standbys->front()->id() : 0,
                        handover_.is_draining() && !standbys);
-  if (!standbys) standbys = planner.choose_standbys(request);
+  if (!standbys) standbys = selector.choose_standbys(request);
   bool has_unseen_members = false;
   for (const pb::MixerEndpoint* standby : *standbys) {
     if (!has_endpoint(state.placement(), standby->id()))
-      planner.record_new_standby(*standby, request.seat_count);
+      context_.planner.record_new_standby(*standby, request.seat_count);
     has_unseen_members |= room_.is_lost(*standby) && room_.has_connected_member();
   }
   seats_.update_reservation(standbys->empty() ? 0 : standbys->front()->id());
