@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include "base/log.h"
+#include "client/spool/missing_frames.h"
 #include "protocol/capture.h"
 
 namespace cuckoo::spool {
@@ -14,9 +15,6 @@ bool contains_stamp(const protocol::FrameRanges& ranges, Stamp stamp) {
            stamp.frame_index - range.first_frame_index() < range.frame_count();
   });
 }
-
-/// Bounds a checkpoint.
-constexpr int kMaxMissingRanges = 1024;
 
 uint64_t count_frames(const protocol::FrameRanges& ranges) {
   uint64_t count = 0;
@@ -35,53 +33,34 @@ std::vector<Stamp> list_stamps(const pb::UploadRequest& request) {
 
 }  // namespace
 
-void FrameTotals::record_loss(uint64_t frame_count, std::string_view cause) {
-  abandoned_count += frame_count;
-  loss = Error{ErrorCode::kDataLoss,
-               fmt::format("{} frames could not be saved: {}", abandoned_count, cause)};
-}
-
-void FrameTotals::record_possible_loss(std::string_view cause) {
-  if (loss.has_error(ErrorCode::kDataLoss)) return;
-  loss = Error{ErrorCode::kUnknownOutcome,
-               fmt::format("whether frames are lost is unknown: {}", cause)};
-}
-
-void FrameTotals::record_unknown_end(TakeId take_id) {
-  record_possible_loss(
-      fmt::format("take {}: the end of the capture is unknown after a reboot, damage or failed "
-                  "writes, so the stem stays incomplete",
-                  format_take_id(take_id)));
-}
-
 SpooledTake::SpooledTake(FrameTotals& totals, pb::SpoolCheckpoint checkpoint,
                          std::shared_ptr<TakeLog> log)
     : totals_(totals),
-      end_stamp_{checkpoint.pending_segment(), checkpoint.pending_frame_index()},
+      frames_({checkpoint.pending_segment(), checkpoint.pending_frame_index()}),
       checkpoint_(std::move(checkpoint)),
       log_(std::move(log)) {}
 
 void SpooledTake::recover_frames(std::map<Stamp, std::string> payloads, bool is_end_known,
                                  std::optional<uint32_t> exit_slot) {
   is_recovered_ = true;
-  log_ ? add_missing_frames(payloads) : checkpoint_.clear_missing_ranges();
+  log_ ? add_missing_frames(checkpoint_, frames_.get_end_stamp(), payloads)
+       : checkpoint_.clear_missing_ranges();
   const protocol::FrameRanges declared = checkpoint_.declaration().ranges();
   uint64_t unlisted_missing_count = checkpoint_.unlisted_pending_frame_count();
   const protocol::StampInterval unlisted =
       protocol::get_unlisted_interval(checkpoint_.declaration());
   const Stamp declared_end = unlisted.end;
-  payloads.erase(payloads.begin(), payloads.lower_bound(end_stamp_));
+  payloads.erase(payloads.begin(), payloads.lower_bound(frames_.get_end_stamp()));
   for (auto& [stamp, payload] : payloads) {
     if (stamp >= declared_end) {
       // It follows the last intact checkpoint.
       add_frame(stamp, as_byte_span(payload));
     } else if (unlisted.contains_stamp(stamp) || contains_stamp(declared, stamp)) {
       if (unlisted_missing_count > 0 && unlisted.contains_stamp(stamp)) --unlisted_missing_count;
-      ++unsaved_count_;
-      frames_.push_back({.stamp = stamp, .payload = std::move(payload)});
+      frames_.add_frame(stamp, std::move(payload));
     }
   }
-  end_stamp_ = std::max(end_stamp_, declared_end);
+  frames_.skip_to(declared_end);
   if (unlisted_missing_count > 0) checkpoint_.set_unlisted_missing_count(unlisted_missing_count);
   is_end_known |= exit_slot == get_log_position(checkpoint_) % kExitRecordSlots;
   if (!checkpoint_.is_end_unknown())
@@ -89,28 +68,6 @@ void SpooledTake::recover_frames(std::map<Stamp, std::string> payloads, bool is_
   remove_settled_frames();
   is_closed_ = true;
   release_for_upload();
-}
-
-// An earlier recovery has noted those before the pending position.
-void SpooledTake::add_missing_frames(const std::map<Stamp, std::string>& payloads) {
-  protocol::FrameRanges missing;
-  const auto add_positions = [&](const protocol::FrameRanges& ranges, bool is_pending) {
-    for (const pb::FrameRange& range : ranges) {
-      const uint32_t frame_count = std::min(range.frame_count(), protocol::kMaxCapturedFrameIndex);
-      for (uint32_t offset = 0; offset < frame_count; ++offset) {
-        const Stamp stamp{range.segment(), range.first_frame_index() + offset};
-        if ((stamp >= end_stamp_) != is_pending || (is_pending && payloads.contains(stamp)))
-          continue;
-        protocol::append_position(missing, stamp.segment, stamp.frame_index);
-        if (missing.size() <= kMaxMissingRanges) continue;
-        missing.RemoveLast();
-        return checkpoint_.set_unlisted_missing_count(1);
-      }
-    }
-  };
-  add_positions(checkpoint_.missing_ranges(), false);
-  add_positions(checkpoint_.declaration().ranges(), true);
-  *checkpoint_.mutable_missing_ranges() = std::move(missing);
 }
 
 void SpooledTake::settle_missing_frames(uint64_t lost_count) {
@@ -124,7 +81,7 @@ bool SpooledTake::is_muted(Stamp stamp) const {
 }
 
 void SpooledTake::check_durability() {
-  if (!log_ || is_recovered_ || (is_closed_ && frames_.empty()) || observer_ == nullptr ||
+  if (!log_ || is_recovered_ || (is_closed_ && frames_.is_empty()) || observer_ == nullptr ||
       has_reported_spool_error_)
     return;
   const Status status = log_->check_durability();
@@ -175,13 +132,10 @@ bool SpooledTake::are_missed_takes_declared() const {
 
 void SpooledTake::add_frame(Stamp stamp, ByteSpan payload) {
   protocol::add_declared_frame(*checkpoint_.mutable_declaration(), stamp, payload);
-  frames_.push_back({.stamp = {stamp.segment, stamp.frame_index},
-                     .payload = std::string(as_string_view(payload))});
-  ++unsaved_count_;
-  end_stamp_ = {stamp.segment, stamp.frame_index + 1};
+  frames_.add_frame(stamp, std::string(as_string_view(payload)));
   checkpoint_.set_captured_frame_count(checkpoint_.captured_frame_count() + 1);
   has_changed_ = true;
-  if (log_ && !is_recovered_) log_->append_frames(frames_, checkpoint_);
+  if (log_ && !is_recovered_) log_->append_frames(frames_.get_frames(), checkpoint_);
   check_durability();
 }
 
@@ -214,16 +168,17 @@ void SpooledTake::close_take() {
 void SpooledTake::mark_saved(Stamp stamp) {
   if (protocol::is_declaration(stamp)) {
     if (!is_released_) mark_declared();
-  } else if (PendingFrame* frame = find_unsaved_frame({stamp.segment, stamp.frame_index})) {
+  } else if (PendingFrame* frame = frames_.find_unsaved_frame({stamp.segment, stamp.frame_index})) {
     settle_frame(*frame, true);
     remove_settled_frames();
   }
 }
 
 size_t SpooledTake::mark_muted_frames(size_t frame_count) {
-  frame_count = std::min(frame_count, frames_.size());
-  for (size_t index = frames_.size() - frame_count; index < frames_.size(); ++index) {
-    const Stamp stamp = frames_[index].stamp;
+  const std::deque<PendingFrame>& frames = frames_.get_frames();
+  frame_count = std::min(frame_count, frames.size());
+  for (size_t index = frames.size() - frame_count; index < frames.size(); ++index) {
+    const Stamp stamp = frames[index].stamp;
     protocol::append_position(*checkpoint_.mutable_muted_ranges(), stamp.segment,
                               stamp.frame_index);
   }
@@ -232,36 +187,25 @@ size_t SpooledTake::mark_muted_frames(size_t frame_count) {
 }
 
 void SpooledTake::release_frames(Stamp end_stamp) {
-  released_end_ = std::max(released_end_, end_stamp);
+  frames_.release_frames(end_stamp);
   is_released_ = is_closed_;
 }
 
 pb::UploadRequest SpooledTake::make_upload(size_t max_frame_count) const {
   pb::UploadRequest request;
   request.set_take_number(checkpoint_.take_number());
-  request.set_lists_undeclared_takes(frames_.empty() && checkpoint_.is_for_unknown_takes());
+  request.set_lists_undeclared_takes(frames_.is_empty() && checkpoint_.is_for_unknown_takes());
   // A run that goes on lists only up to an end_take_number.
   request.set_has_instance_ended(request.lists_undeclared_takes() &&
                                  checkpoint_.end_take_number() == 0);
-  if (frames_.empty() && !request.lists_undeclared_takes()) {
+  if (frames_.is_empty() && !request.lists_undeclared_takes()) {
     if (needs_declaration()) {
       *request.mutable_declaration() = checkpoint_.declaration();
     } else {
       *request.mutable_counted_ranges() = checkpoint_.missing_ranges();
     }
   }
-  Stamp run_end;
-  for (const PendingFrame& frame : frames_) {
-    if (frame.stamp >= released_end_ || max_frame_count-- == 0) break;
-    if (frame.is_settled) continue;
-    if (frame.stamp != run_end) {
-      pb::UploadRequest::Run& run = *request.add_runs();
-      run.set_segment(frame.stamp.segment);
-      run.set_first_frame_index(frame.stamp.frame_index);
-    }
-    request.mutable_runs()->rbegin()->add_payloads(frame.payload);
-    run_end = {frame.stamp.segment, frame.stamp.frame_index + 1};
-  }
+  frames_.append_runs(max_frame_count, request);
   return request;
 }
 
@@ -271,7 +215,7 @@ void SpooledTake::finish_upload(const pb::UploadRequest& request,
   uint64_t refused_count = 0;
   uint64_t lost_count = 0;
   for (const Stamp stamp : list_stamps(request)) {
-    PendingFrame* frame = find_unsaved_frame(stamp);
+    PendingFrame* frame = frames_.find_unsaved_frame(stamp);
     if (frame == nullptr) continue;
     const bool is_refused = contains_stamp(response.refused_ranges(), stamp);
     if (is_refused) {
@@ -324,7 +268,7 @@ void SpooledTake::abandon_upload(const pb::UploadRequest& request, std::string_v
   // They stay in the declaration, so that the take does not call itself complete without them.
   uint64_t abandoned_count = 0;
   for (const Stamp stamp : list_stamps(request)) {
-    if (PendingFrame* frame = find_unsaved_frame(stamp)) {
+    if (PendingFrame* frame = frames_.find_unsaved_frame(stamp)) {
       settle_frame(*frame, false);
       if (!is_muted(stamp)) ++abandoned_count;
     }
@@ -339,26 +283,27 @@ void SpooledTake::write_checkpoint(WallTime now) {
   check_durability();
   if (has_changed_) update_checkpoint();
   // For a finished take too: after a kill between two removals, the rest must show no loss.
-  log_->append_checkpoint(frames_, checkpoint_, std::exchange(has_changed_, false));
+  log_->append_checkpoint(frames_.get_frames(), checkpoint_, std::exchange(has_changed_, false));
   if (is_finished()) std::exchange(log_, nullptr)->remove_files();
 }
 
 void SpooledTake::force_checkpoint() {
   if (!log_) return;
   update_checkpoint();
-  log_->force_checkpoint(frames_, checkpoint_);
+  log_->force_checkpoint(frames_.get_frames(), checkpoint_);
 }
 
 void SpooledTake::update_checkpoint() {
-  const Stamp pending = frames_.empty() ? end_stamp_ : frames_.front().stamp;
+  const std::deque<PendingFrame>& frames = frames_.get_frames();
+  const Stamp pending = frames_.is_empty() ? frames_.get_end_stamp() : frames.front().stamp;
   checkpoint_.set_pending_segment(pending.segment);
   checkpoint_.set_pending_frame_index(pending.frame_index);
   checkpoint_.set_sequence(checkpoint_.sequence() + 1);
   const Stamp listed_end = protocol::get_unlisted_interval(checkpoint_.declaration()).begin;
   const uint64_t listed_count =
-      std::ranges::lower_bound(frames_, listed_end, {}, &PendingFrame::stamp) - frames_.begin();
+      std::ranges::lower_bound(frames, listed_end, {}, &PendingFrame::stamp) - frames.begin();
   checkpoint_.set_unlisted_pending_frame_count(
-      checkpoint_.declaration().has_last_unlisted_frame() ? frames_.size() - listed_count : 0);
+      checkpoint_.declaration().has_last_unlisted_frame() ? frames.size() - listed_count : 0);
   protocol::FrameRanges& muted = *checkpoint_.mutable_muted_ranges();
   muted.erase(muted.begin(), std::ranges::find_if(muted, [&](const pb::FrameRange& range) {
                 return Stamp{range.segment(), range.first_frame_index() + range.frame_count()} >
@@ -369,24 +314,15 @@ void SpooledTake::update_checkpoint() {
 void SpooledTake::list_working_set(WorkingSet& working_set) const {
   working_set.add_object(*this);
   const protocol::FrameRanges& ranges = checkpoint_.declaration().ranges();
-  if (ranges.empty() || frames_.empty()) return;
+  if (ranges.empty() || frames_.is_empty()) return;
   working_set.add_object(checkpoint_.declaration());
   working_set.add_bytes(static_cast<const void*>(&ranges.data()[ranges.size() - 1]), sizeof(void*));
   working_set.add_object(*ranges.rbegin());
-  working_set.add_bytes(&frames_.back(), 2 * sizeof(PendingFrame));
-}
-
-PendingFrame* SpooledTake::find_unsaved_frame(Stamp stamp) {
-  if (frames_.empty()) return nullptr;
-  const auto frame = frames_.front().stamp == stamp
-                         ? frames_.begin()
-                         : std::ranges::lower_bound(frames_, stamp, {}, &PendingFrame::stamp);
-  return frame != frames_.end() && frame->stamp == stamp && !frame->is_settled ? &*frame : nullptr;
+  working_set.add_bytes(&frames_.get_frames().back(), 2 * sizeof(PendingFrame));
 }
 
 void SpooledTake::settle_frame(PendingFrame& frame, bool is_saved) {
-  frame.is_settled = true;
-  --unsaved_count_;
+  frames_.settle_frame(frame);
   if (is_saved) ++totals_.saved_count;
   if (observer_ == nullptr || (!is_saved && is_muted(frame.stamp))) return;
   const Stamp stamp{frame.stamp.segment, frame.stamp.frame_index, checkpoint_.take_number()};
@@ -394,9 +330,9 @@ void SpooledTake::settle_frame(PendingFrame& frame, bool is_saved) {
 }
 
 void SpooledTake::remove_settled_frames() {
-  while (!frames_.empty() && frames_.front().is_settled) frames_.pop_front();
+  frames_.remove_settled_frames();
   has_changed_ = true;
-  if (!is_recovered_ || !frames_.empty() || !log_) return;
+  if (!is_recovered_ || !frames_.is_empty() || !log_) return;
   // Only now, so that one launch reports it, and an app that stops at a loss has uploaded the rest.
   if (is_undeclarable()) totals_.record_unknown_end(get_id());
   if (checkpoint_.unlisted_missing_count() > 0) {

@@ -1,28 +1,14 @@
 #pragma once
 
-#include "base/ids.h"
 #include "base/working_set.h"
 #include "client/spool/frame_observer.h"
-#include "client/spool/take_log.h"
+#include "client/spool/frame_queue.h"
+#include "client/spool/frame_totals.h"
 
 namespace cuckoo::spool {
 
-/// Over all takes of a spool, recovered ones included.
-struct FrameTotals {
-  uint64_t saved_count = 0;
-  uint64_t abandoned_count = 0;
-  /// kDataLoss once a frame has been given up. Otherwise kUnknownOutcome if frames may be lost.
-  Status loss;
-  /// False if only earlier runs of the app lost frames.
-  bool has_own_loss = false;
-
-  void record_loss(uint64_t frame_count, std::string_view cause);
-  void record_possible_loss(std::string_view cause);
-  void record_unknown_end(TakeId take_id);
-};
-
-/// What one run of the app captured for one take: its declaration, and the frames that are not
-/// saved yet. The mixers save both, unless they are released for upload.
+/// What one run of the app still owes the servers for one take: its declaration, and the frames
+/// that are not saved yet. The mixers save both, unless they are released for upload.
 class SpooledTake {
  public:
   /// `log` is null if the spool has no storage.
@@ -61,7 +47,7 @@ class SpooledTake {
   /// after a kill too. Returns how many of them the take holds.
   size_t mark_muted_frames(size_t frame_count);
   /// The mixers will not save the frames added so far, nor the declaration if the take is closed.
-  void release_for_upload() { release_frames(end_stamp_); }
+  void release_for_upload() { release_frames(frames_.get_end_stamp()); }
   /// The same for the frames before `end_stamp` only. The declaration waits for the later ones.
   void release_frames(Stamp end_stamp);
 
@@ -69,20 +55,18 @@ class SpooledTake {
   [[nodiscard]] const pb::SpoolCheckpoint& get_checkpoint() const { return checkpoint_; }
   [[nodiscard]] bool is_closed() const { return is_closed_; }
   [[nodiscard]] bool is_recovered() const { return is_recovered_; }
-  [[nodiscard]] bool has_released_frames() const {
-    return !frames_.empty() && frames_.front().stamp < released_end_;
-  }
+  [[nodiscard]] bool has_released_frames() const { return frames_.has_released_frames(); }
   [[nodiscard]] bool is_released() const { return is_released_; }
   [[nodiscard]] bool is_finished() const {
-    return is_closed_ && frames_.empty() && !needs_declaration() &&
+    return is_closed_ && frames_.is_empty() && !needs_declaration() &&
            checkpoint_.missing_ranges().empty();
   }
   /// The ended run owes nothing now, but still has its seat.
   [[nodiscard]] bool is_awaiting_seat_loss() const { return is_awaiting_seat_loss_; }
-  [[nodiscard]] size_t get_unsaved_count() const { return unsaved_count_; }
+  [[nodiscard]] size_t get_unsaved_count() const { return frames_.get_unsaved_count(); }
 
   [[nodiscard]] bool needs_upload() const {
-    return has_released_frames() || (is_released_ && frames_.empty() && !is_finished());
+    return has_released_frames() || (is_released_ && frames_.is_empty() && !is_finished());
   }
   /// Requires needs_upload(). Has the oldest released frames, or after those the declaration, or
   /// after that the missing ranges.
@@ -104,7 +88,6 @@ class SpooledTake {
   [[nodiscard]] bool needs_declaration() const {
     return !checkpoint_.is_declared() && !is_undeclarable();
   }
-  void add_missing_frames(const std::map<Stamp, std::string>& payloads);
   void settle_missing_frames(uint64_t lost_count);
   [[nodiscard]] bool is_muted(Stamp stamp) const;
   void update_checkpoint();
@@ -112,7 +95,6 @@ class SpooledTake {
   void force_checkpoint();
   void check_durability();
   void finish_listing(const pb::UploadResponse& response);
-  PendingFrame* find_unsaved_frame(Stamp stamp);
   void settle_frame(PendingFrame& frame, bool is_saved);
   void remove_settled_frames();
   void mark_declared();
@@ -120,12 +102,7 @@ class SpooledTake {
 
   FrameTotals& totals_;
   FrameObserver* observer_ = nullptr;
-  std::deque<PendingFrame> frames_;
-  size_t unsaved_count_ = 0;
-  /// Follows the newest frame.
-  Stamp end_stamp_;
-  /// The frames before this one are to be uploaded.
-  Stamp released_end_;
+  FrameQueue frames_;
   bool is_closed_ = false;
   bool is_released_ = false;
   bool has_changed_ = true;
