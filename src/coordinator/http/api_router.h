@@ -1,114 +1,18 @@
 #pragma once
 
-#include "base/ids.h"
-#include "base/metrics.h"
 #include "cluster/etcd_confirmation.h"
-#include "coordinator/http/authenticator.h"
-#include "protocol/api/json.h"
-#include "protocol/api/responses.h"
-#include "protocol/api/target.h"
+#include "coordinator/http/request_parser.h"
+#include "coordinator/http/route_metrics.h"
 
 namespace cuckoo::coordinator {
 
-struct TakeSnapshot;
-
-inline constexpr size_t kMaxBodyBytes = 16 << 10;
-inline constexpr size_t kMaxIdempotencyKeyBytes = 255;
-
-/// These fail with kInvalidArgument and a message that contains `name`.
-Status check_text_size(std::string_view name, std::string_view text, size_t max_bytes);
-/// Also refuses text that is blank or has a control character.
-Status check_display_text(std::string_view name, std::string_view text, size_t max_bytes);
-Result<int64_t> check_range(std::string_view name, std::optional<int64_t> value, int64_t minimum,
-                            int64_t maximum);
-
-inline Error make_page_token_error() {
-  return {ErrorCode::kInvalidArgument, "page_token is not from a page of this list"};
-}
-
-/// An authenticated request. The fields for the placeholders of the route's path are valid.
-struct ApiRequest {
-  http::Request http;
-  std::map<std::string, std::string> query;
-  std::string idempotency_key;
-  std::optional<pb::TicketClaims> ticket;
-  std::optional<pb::UploadClaims> upload_claims;
-  std::optional<pb::InvitationClaims> invitation_claims;
-  std::optional<pb::LinkClaims> link;
-  /// Set if the take was read to check `link`. See TakeReader::get_snapshot().
-  std::shared_ptr<const TakeSnapshot> take_snapshot;
-  RoomId room_id = 0;  ///< Also set from a ticket or an invitation.
-  TakeId take_id;
-  uint32_t revision = 0;  ///< Of the take, from the query. 0 stands for the newest.
-  MemberId member_id = 0;
-  std::string user_id;
-  std::string node_id;
-  std::string song_id;
-  Time arrival_time;
-
-  /// Returns an empty string if the query parameter is absent.
-  [[nodiscard]] std::string get_text(const std::string& name) const;
-  /// The query parameter is required if `default_value` is empty.
-  [[nodiscard]] Result<int64_t> get_integer(const std::string& name, int64_t minimum,
-                                            int64_t maximum,
-                                            std::optional<int64_t> default_value = {}) const;
-  [[nodiscard]] Result<int64_t> get_page_limit() const {
-    return get_integer("limit", 1, 1000, 100);
-  }
-
-  /// An empty body counts as an empty object.
-  template <typename Body>
-  Result<Body> parse_body() const {
-    Body body;
-    if (http.body.empty()) return body;
-    const Status status = api::parse_json(http.body, api::UnknownFields::kReject, body);
-    if (!status) return status.error();
-    return body;
-  }
-};
-
-using ApiReply = Future<Result<http::Response>>;
-
-/// With kCommandTicket, the room's primary checks the ticket's expiry. kApiKeyOrLink refuses a link
-/// that is limited to the mix.
-enum class Access {
-  kApiKey,
-  kTicket,
-  kCommandTicket,
-  kApiKeyOrLink,
-  kApiKeyOrAnyLink,
-  kAnyLink,
-  kUploadToken,
-  kInvitation
-};
-
-struct Route {
-  std::string method;
-  /// Placeholders are {room_id}, {take_id}, {member_id}, {user_id}, {node_id} and {song_id}.
-  std::string path;
-  std::function<ApiReply(ApiRequest)> handler;
-  /// Any other query parameter is an error, except a link's `token`.
-  std::vector<std::string> query_names;
-  Access access = Access::kApiKey;
-  /// The handler reads the body through http::Request::body_reader.
-  bool has_audio_body = false;
-  /// The handler reads the room index or the event feed, so it runs on an indexer.
-  bool needs_index = false;
-  /// It does so before the stores have confirmed etcd too, and its answer says if it is stale.
-  bool reports_staleness = false;
-  /// As has_audio_body, for http::kLyricsContentType.
-  bool has_lyrics_body = false;
-  /// The handler evaluates If-Match, although the method is not GET.
-  bool checks_preconditions = false;
-};
-
-/// Matches, authenticates and counts API requests, and turns errors into responses.
+/// Passes each API request to its route's handler, and the handler's result or error to the caller.
 class ApiRouter {
  public:
   ApiRouter(const Scheduler& scheduler, const Authenticator& authenticator,
             const cluster::EtcdGuard& etcd_guard, cluster::EtcdConfirmation& confirmation)
       : scheduler_(scheduler),
-        authenticator_(authenticator),
+        parser_(scheduler, authenticator),
         etcd_guard_(etcd_guard),
         confirmation_(confirmation) {}
 
@@ -126,15 +30,10 @@ class ApiRouter {
   void collect_metrics(Metrics& metrics) const;
 
  private:
-  static constexpr std::array<Duration, 7> kLatencyBounds = {5ms,   25ms, 100ms, 250ms,
-                                                             500ms, 1s,   2s};
-
   struct Entry {
     Route route;
     std::vector<std::string> segments;
-    std::map<int, uint64_t> status_counts;
-    std::array<uint64_t, kLatencyBounds.size()> latency_counts{};
-    Duration latency_sum{};
+    RouteMetrics metrics;
     Time next_log_time = Time::min();
   };
 
@@ -142,12 +41,9 @@ class ApiRouter {
   Future<http::Response> run_handler(Entry& entry, Result<ApiRequest> request);
   /// Moves the cause of a server error to the log, for a caller without the API key.
   Error redact_error(Entry& entry, const Error& error) const;
-  Result<ApiRequest> prepare_request(const Entry& entry, http::Request request,
-                                     api::Target target) const;
-  Status authenticate_request(Access access, ApiRequest& request) const;
 
   const Scheduler& scheduler_;
-  const Authenticator& authenticator_;
+  const RequestParser parser_;
   const cluster::EtcdGuard& etcd_guard_;
   cluster::EtcdConfirmation& confirmation_;
   std::vector<Entry> entries_;
