@@ -112,5 +112,6 @@ One file per design decision: the problem, every option with its numbers, and th
 - [Traces of the seeds that miss time and quality limits](traces-of-failing-seeds.md)
 - [The reproduction scripts became a regression suite](regression-suite.md)
 - [Fitting CI into two cores](ci-build-cost.md)
+- [Splitting the largest classes](class-splits.md)
 - [ThreadSanitizer and RocksDB](tsan-rocksdb.md)
 - [Figures of release 0.1.0](release-0.1.0-figures.md)
