@@ -46,7 +46,7 @@ def list_views(history):
 
 
 def show_user_id(history):
-    next(call for call in history.calls if call.token and call.is_success).text = "user-00001"
+    next(call for call in history.calls if call.token and call.shows_take).text = "user-00001"
 
 
 def accept_rival_save(history):

@@ -8,6 +8,7 @@ also find a fault that is planted in a copy of the record.
 import argparse
 import collections
 import json
+import multiprocessing
 import sys
 from pathlib import Path
 
@@ -22,6 +23,18 @@ def list_violations(name, history):
     """Returns the number of cases, and the evidence of those that fail."""
     cases = list(CHECKS[name](history))
     return len(cases), [evidence for is_correct, evidence in cases if not is_correct]
+
+
+def is_mutation_found(name, history, violation_count):
+    """A forked process mutates its own copy of history."""
+    def check_mutated_history():
+        MUTATIONS[name](history)
+        sys.exit(len(list_violations(name, history)[1]) <= violation_count)
+
+    process = multiprocessing.get_context("fork").Process(target=check_mutated_history)
+    process.start()
+    process.join()
+    return process.exitcode == 0
 
 
 def print_summary(history):
@@ -40,8 +53,8 @@ def main():
     parser.add_argument("directory", type=Path)
     parser.add_argument("--mutate", action="store_true")
     arguments = parser.parse_args()
-    lines = (arguments.directory / "history.jsonl").read_text().splitlines()
-    history = History(map(json.loads, lines))
+    with open(arguments.directory / "history.jsonl") as file:
+        history = History(map(json.loads, file))
     print_summary(history)
     has_failed = False
     for name in CHECKS:
@@ -49,9 +62,7 @@ def main():
         is_passed = case_count > 0 and not violations
         summary = f"{name}: {case_count} cases, {len(violations)} violations"
         if arguments.mutate:
-            mutated_history = History(map(json.loads, lines))
-            MUTATIONS[name](mutated_history)
-            is_found = len(list_violations(name, mutated_history)[1]) > len(violations)
+            is_found = is_mutation_found(name, history, len(violations))
             is_passed &= is_found
             summary += f"; the planted fault is {'found' if is_found else 'NOT FOUND'}"
         print("PASS" if is_passed else "FAIL", summary, flush=True)
