@@ -48,6 +48,22 @@ TEST(ArchivedAnnotations, AreWrittenInARestoredClusterAndEndWithTheTake) {
   EXPECT_THAT(cluster->find_objects("annotations-"), testing::IsEmpty());
 }
 
+TEST(ArchivedAnnotations, ASaveThatWasReadBeforeADeletionIsNotReportedAsRefused) {
+  ArchiveCluster cluster;
+  const TakeId take_id = cluster.record_take();
+  cluster.start_coordinators({.is_durable = true, .keep_duration = 24h});
+  cluster.run_for(10s);
+  ArchiveCluster::Coordinator& saver = *cluster.coordinators[0];
+  auto save = store::save_mix(*saver.client, take_id, "mix", [](const auto&) { return true; });
+  while (!save.is_ready() && cluster.read_state(take_id).annotations().mix().empty())
+    cluster.run_for(100us);
+  ASSERT_FALSE(save.is_ready());
+  saver.node.process.pause();
+  ASSERT_TRUE(cluster.wait_for(cluster.get_client().delete_take(take_id)));
+  saver.node.process.resume();
+  EXPECT_TRUE(cluster.wait_for(std::move(save)).has_error(ErrorCode::kUnknownOutcome));
+}
+
 TEST(ArchivedAnnotations, ARevocationIsAcknowledgedOnlyOnceTheBucketHasIt) {
   ArchiveCluster cluster;
   const TakeId take_id = cluster.record_take();

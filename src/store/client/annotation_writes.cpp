@@ -35,7 +35,9 @@ Future<Status> save_mix(StoreClient& client, TakeId take_id, std::string mix,
   const Environment& environment = client.get_catalog().get_environment();
   bool has_written_mix = false;
   const auto convert_error = [&](Error error) {
-    if (error.code == ErrorCode::kUnavailable || error.code == ErrorCode::kUnknownOutcome)
+    // Before a deletion, readers can have seen the mix.
+    if (error.code == ErrorCode::kUnavailable || error.code == ErrorCode::kUnknownOutcome ||
+        (has_written_mix && error.code == ErrorCode::kNotFound))
       error.code = has_written_mix ? ErrorCode::kUnknownOutcome : ErrorCode::kUnavailable;
     return error;
   };
