@@ -24,3 +24,5 @@ reads its key beside the offer. If the key is used and the room cannot be return
 
 **What remains.** If etcd answers no read within the second, a retry is still refused, since the coordinator cannot tell
 it from a first attempt. The removed store's key is lost with etcd's data.
+
+**Outcome.** [WRONG-69](bug-WRONG-69-shed-retry-refused.md) and [WRONG-167](bug-WRONG-167-damaged-store-forgotten.md) fixed those.

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "cluster/cluster_record.h"
+#include "protocol/records.pb.h"
 
 namespace cuckoo::store {
 namespace {
@@ -184,10 +185,32 @@ class ClusterRecovery {
     co_return Status();
   }
 
+  /// Gives each damaged store of `map` or of etcd its key, and lists it as a node that is down, so
+  /// that it can be retired.
+  Future<Status> restore_damaged_stores(pb::PlacementMap& map, cluster::Revision record_revision) {
+    const cluster::RangeRequest request{.prefix = cluster::kDamagedStorePrefix};
+    const Result<cluster::RangePage> page = co_await etcd_.get_range(request);
+    if (!page) co_return page.error();
+    for (const cluster::KeyValue& entry : page->entries)
+      add_damaged_store(map, entry.key.substr(request.prefix.size()));
+    for (const std::string& node_id : map.damaged_store_ids()) {
+      pb::NodeRecord node;
+      node.set_id(node_id);
+      node.set_role(pb::NODE_ROLE_STORE);
+      cluster::Transaction update{.conditions = {{cluster::kClusterKey, record_revision}}};
+      update.puts.push_back({request.prefix + node_id});
+      update.puts.push_back({cluster::kRosterPrefix + node_id, node.SerializeAsString()});
+      const Result<cluster::Revision> revision = co_await commit(update);
+      if (!revision) co_return revision.error();
+    }
+    co_return Status();
+  }
+
   Future<Result<MapPointer>> start_incarnation(pb::PlacementMap map, uint64_t incarnation,
                                                cluster::Revision record_revision) {
     Status status = co_await delete_keys(cluster::kKeyPrefix, record_revision);
     if (status) status = co_await delete_keys(cluster::kFormerKeyPrefix, record_revision);
+    if (status) status = co_await restore_damaged_stores(map, record_revision);
     if (!status) co_return status.error();
     recovered_record_ = cluster::make_cluster_record(map.cluster_id(), incarnation, random_);
     map.set_cluster_id(recovered_record_.cluster_id());

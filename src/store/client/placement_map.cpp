@@ -129,6 +129,10 @@ Future<Result<PlacementSnapshot>> read_placement_snapshot(cluster::KeyValueStore
   co_return snapshot;
 }
 
+void add_damaged_store(pb::PlacementMap& map, const std::string& node_id) {
+  if (std::ranges::count(map.damaged_store_ids(), node_id) == 0) map.add_damaged_store_ids(node_id);
+}
+
 Error make_no_map_error() {
   return {ErrorCode::kUnavailable,
           "the take store has no placement map yet: it needs etcd and three running stores"};

@@ -117,6 +117,9 @@ struct PlacementSnapshot {
 
 Future<Result<PlacementSnapshot>> read_placement_snapshot(cluster::KeyValueStore& key_value_store);
 
+/// Adds `node_id` to map.damaged_store_ids(), unless it is there.
+void add_damaged_store(pb::PlacementMap& map, const std::string& node_id);
+
 Error make_no_map_error();
 
 }  // namespace cuckoo::store

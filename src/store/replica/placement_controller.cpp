@@ -22,6 +22,11 @@ constexpr Duration kFirstMapDelay = 1500ms;
 /// The directory lists a node for this long after its last lease renewal.
 constexpr Duration kMinUnregisteredSilence = 4500ms;
 
+bool has_quarantined_files(const PlacementSnapshot& snapshot, const std::string& node_id) {
+  const auto report = snapshot.reports.find(node_id);
+  return report != snapshot.reports.end() && report->second.has_quarantined_files();
+}
+
 /// Drops the earlier replica sets of groups whose replicas have synchronized, and fills
 /// `conditions`. Returns the groups that wait for a replica to become complete.
 GroupSet finish_moves(pb::PlacementMap& map, const PlacementSnapshot& snapshot,
@@ -289,6 +294,13 @@ Future<> PlacementController::update_map(PlacementSnapshot snapshot) {
   pb::PlacementMap map = snapshot.map ? *snapshot.map : pb::PlacementMap();
   advance_version(map, environment_.scheduler.get_wall_time());
   const std::string unchanged_bytes = map.SerializeAsString();
+  // `cuckoo node retire` deletes only the key.
+  for (int index = map.damaged_store_ids_size(); index-- > 0;) {
+    const std::string key = cluster::kDamagedStorePrefix + map.damaged_store_ids(index);
+    const Result<cluster::KeyValue> entry = co_await environment_.key_value_store.get(key);
+    if (!entry) co_return {};
+    if (entry->revision == 0) map.mutable_damaged_store_ids()->DeleteSubrange(index, 1);
+  }
   apply_reports(map, snapshot);
   update_stores(map);
   for (const pb::PlacedStore& store : map.stores()) {
@@ -308,6 +320,9 @@ Future<> PlacementController::update_map(PlacementSnapshot snapshot) {
   }
   map.set_cluster_id(environment_.etcd_guard.get_cluster_id());
   const std::vector<std::string> removed_ids = remove_retired_stores(map);
+  for (const std::string& node_id : removed_ids) {
+    if (has_quarantined_files(snapshot, node_id)) add_damaged_store(map, node_id);
+  }
   cluster::Transaction update = make_map_update(map, snapshot.map_revision);
   if (update.puts.front().value == unchanged_bytes) co_return {};
   // Separate, because etcd allows a transaction 128 operations.
@@ -315,8 +330,7 @@ Future<> PlacementController::update_map(PlacementSnapshot snapshot) {
   for (const std::string& node_id : removed_ids) {
     update.deletes.push_back(kStoreReportPrefix + node_id);
     silence_cleanup.deletes.push_back(kStoreSilencePrefix + node_id);
-    const auto report = snapshot.reports.find(node_id);
-    if (report != snapshot.reports.end() && report->second.has_quarantined_files()) {
+    if (has_quarantined_files(snapshot, node_id)) {
       update.puts.push_back({cluster::kDamagedStorePrefix + node_id});
     } else {
       update.deletes.push_back(cluster::kDamagedStorePrefix + node_id);
