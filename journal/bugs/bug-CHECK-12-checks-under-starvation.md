@@ -28,3 +28,5 @@ concealed them. The primary's mix of that tick had them all.
 
 **`seek_position` did not recur.** By reading the code, a successor must keep a position to which it consented, and announces it only when its claim commits.
 A starved control thread makes that late, which members see as `CUCKOO_EVENT_LATE_COMMAND`. That explanation is not tested.
+
+No test reproduces what is left, so it is reported with the results of the runs, and has no row in the known issues.

@@ -10,3 +10,5 @@ One run of `reference.toml` with AF_XDP, at 68c175ea and 39% steal time, ended e
 never read either, but its output was not kept.
 
 **Next.** Run a fifth with its rooms arriving in 12 s, which is the whole peak's rate, and keep the history of each room that has a violation. No test shows this.
+
+No test reproduces what is left, so it is reported with the results of the runs, and has no row in the known issues.

@@ -11,3 +11,5 @@
 **Tests.** `AlarmBudgetTest`, `RelayTest.AShortBurstOfUplinkLossRaisesNoAlarm`. No test in CI shows the overload itself.
 
 **Still open.** With AF_XDP, every recent run of `reference.toml` has a command p99 of 4 to 9 s. With sockets that happens from about 830 seats, or at 2% steal time. It is not traced.
+
+No test reproduces what is left, so it is reported with the results of the runs, and has no row in the known issues.
