@@ -1596,4 +1596,4 @@ components:
         erased_take_count: {type: integer}
         is_complete:
           type: boolean
-          description: False while the user is in an open take, or a store keeps damaged or unarchived files.
+          description: False while the user is in an open take, a store keeps damaged or unarchived files, or a disk from before an accepted loss can return.

@@ -15,6 +15,7 @@ although the design says that a seal never discards. The test also never erased 
 2. **A store drops only the chunks that a marker lists, and an archiver merges the others into the bucket.** So rule 1 loses nothing: its marker lists none.
 3. **An erasure succeeds only once the bucket has every removal of the stores**, and a second round finds no take.
 4. **Each group records the end of its newest expired take.** A read of a take that started before that time needs the bucket. This compares the take's own times, so a wrong clock only expires a state early.
+   [A room's registration](bugs/bug-WRONG-112-slow-clocks-hide-rollback.md) has since replaced this comparison, and that with a store's restart.
 
 ## Options
 

@@ -72,6 +72,7 @@ bool is_kept = true, is_removed = true, is_monotonic = true, is_current = true;
 #define IS_ON_STORES (!is_cluster_lost && !is_moved && !is_deleted && !is_expired)
 #define HAS_RECORD (has_tombstone || has_erasure_record)
 
+// Without a restart or an expiry, two replicas can have registered the room: room_registration.pml.
 #if defined(IGNORES_RESTART)
 #define CHECKS_BUCKET has_expired
 #elif defined(IGNORES_EXPIRY)

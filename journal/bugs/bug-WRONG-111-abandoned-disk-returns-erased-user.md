@@ -21,8 +21,20 @@ A restarted store cannot know at once, so it passes on no take before a verified
 | Say in each erasure's answer that a loss was accepted | It needs the same record, marks every later erasure, and the user still returns unannounced |
 | Recognize the disk by its process number or disk id | An ordinary rollback or replacement looks the same |
 
-**Not covered.** A loss that an earlier version accepted has no record. Neither has a replacement without `accept-data-loss`, whose case is in `docs/limits.md`.
-If all replicas return to given-up disks while etcd is unreachable or has lost their reports, no running node knows of the loss.
-By reasoning only, a former replica that was down during the loss can also hand over a take that an erasure missed. No test shows these three.
+**What that left.** Tests showed three more ways for such a take to return: from a former replica that was down during the loss, from a disk that 3f11dee7 gave up
+(it cleared its flag once the store was verified, so there is no trace), and from all given-up disks at once while etcd is down.
 
-**Tests.** `ArchiveErasure.CoversATakeOnADiskThatWasGivenUpAndReturns`, `Trust.AbandonedDisk*` and `Trust.ReplacementAfterAnAcceptedLossNeedsNoReadmission`.
+**Second fix.** In each, the wrong answer is the erasure's `is_complete`: no running node can know what an absent disk has. So an erasure is incomplete while a store of its listing's quorum
+knows of a loss that no operator has retired. The file `retire-former-disks` adds an entry under the complement of each loss's id, so the losses still merge as a set.
+A disk of an earlier release records loss 1 at its first start, so the upgrade has that step too. The option was first rejected for marking every later erasure, which the retirement ends.
+
+| Rejected option | Against |
+|---|---|
+| Stop every disk that lacks any loss and has takes of other groups | The store can get those groups back before it hears of the loss. It covers only the first case |
+| A loss per upgraded disk, which gives up its store's other disks | 200 entries in each poll and report, and it misses former replicas |
+| A restart of all replicas waits for etcd | A lost etcd has no reports either |
+| Read the losses from the reports in etcd | A group can be verified before its stores have reported |
+
+**Not covered.** A replacement without `accept-data-loss` is in `docs/limits.md`. A disk that returns after its retirement is stopped only by the first fix.
+
+**Tests.** `ArchiveErasure.CoversATakeOnADiskThatWasGivenUpAndReturns`, `Trust.AbandonedDisk*`, `FormerDisk.*`, `TakeApiTest.ErasureIsIncompleteFromAnAcceptedLoss*` and `Trust.ReplacementAfterAnAcceptedLossNeedsNoReadmission`.

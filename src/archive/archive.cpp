@@ -256,19 +256,15 @@ class LayeredClient final : public ArchivingClient {
   Future<Result<store::TakeIdPage>> list_room_take_ids(pb::ListTakesRequest request) {
     // The stores come first: a take that leaves them meanwhile is in the archive.
     const Result<store::TakeIdPage> stored_ids = co_await catalog_.list_take_ids(request);
-    if (!stored_ids) co_return stored_ids;
-    const BucketCheck check =
-        co_await checker_.get_room_check(request.room_id(), stored_ids->take_ids);
-    if (check == BucketCheck::kNone) co_return stored_ids;
-    auto read = limit_optional_read(catalog_.get_environment().scheduler, check,
-                                    list_archived_room_takes(request));
-    Result<std::set<std::string>> sort_keys = co_await read;
-    if (!sort_keys) co_return check == BucketCheck::kOptional ? stored_ids : sort_keys.error();
-    co_return unite_pages(*stored_ids, std::move(*sort_keys), request.limit());
+    if (!stored_ids || is_registered(*stored_ids)) co_return stored_ids;
+    auto read = add_archived_room_takes(*stored_ids, request);
+    if (stored_ids->registration_count != 0)
+      read = select_read(std::move(read), catalog_.list_take_ids(request, true));
+    co_return co_await read;
   }
 
-  /// Returns their sort keys, which exceed the request's limit if there are more.
-  Future<Result<std::set<std::string>>> list_archived_room_takes(pb::ListTakesRequest request) {
+  Future<Result<store::TakeIdPage>> add_archived_room_takes(store::TakeIdPage stored_ids,
+                                                            pb::ListTakesRequest request) {
     std::set<std::string> sort_keys;
     const ArchiveReader::TakeVisitor add_takes =
         [&](std::vector<TakeListing> takes) -> Future<Result<bool>> {
@@ -288,7 +284,7 @@ class LayeredClient final : public ArchivingClient {
       status =
           co_await reader_.visit_takes(make_room_prefix(request.room_id()), after_key, add_takes);
     if (!status) co_return status.error();
-    co_return sort_keys;
+    co_return unite_pages(stored_ids, std::move(sort_keys), request.limit());
   }
 
   Future<Result<TakePage>> list_indexed_takes(std::string user_hash, std::string page_token,

@@ -3,7 +3,7 @@
 #include <fmt/core.h>
 
 #include "cluster/keys.h"
-#include "protocol/room_time.h"
+#include "coordinator/timeout.h"
 #include "store/client/take_annotations.h"
 
 namespace cuckoo::archive {
@@ -11,7 +11,7 @@ namespace {
 
 using store::QuorumState;
 
-/// While etcd is silent, this delays the reads of open takes and of rooms' lists.
+/// While etcd is silent, this delays the reads of open takes in rooms that are not registered.
 constexpr Duration kRoomRecordTimeout = 200ms;
 
 /// True if the bucket has a revision that no archiver has found equal to the stores'.
@@ -96,16 +96,6 @@ Future<Result<bool>> is_superseded(store::TakeCatalog& catalog, ArchiveReader& r
   co_return false;
 }
 
-BucketCheck StateChecker::get_check(const QuorumState& current, int64_t start_unix_ms) const {
-  // After the expiry of a state, one old disk can give every replica an earlier one.
-  if (start_unix_ms <= current.expired_unix_ms ||
-      start_unix_ms <= current.min_holding_start_unix_ms)
-    return BucketCheck::kRequired;
-  return start_unix_ms <= current.max_holding_start_unix_ms && guard_.is_usable()
-             ? BucketCheck::kOptional
-             : BucketCheck::kNone;
-}
-
 Future<Result<QuorumState>> StateChecker::correct_state(QuorumState current, TakeListing listing,
                                                         pb::TakeAnnotations annotations) {
   if (has_uncompared_revision(current.state, listing)) {
@@ -130,47 +120,41 @@ Future<Result<QuorumState>> StateChecker::correct_state(QuorumState current, Tak
   co_return current;
 }
 
-Future<Result<pb::RoomRecord>> StateChecker::read_room_record(RoomId room_id) {
+Future<bool> StateChecker::is_open_in_room_record(TakeId take_id) {
   const Environment& environment = catalog_.get_environment();
   auto read = coordinator::limit_duration(
-      environment.scheduler, environment.key_value_store.get(cluster::get_room_key(room_id)),
-      kRoomRecordTimeout, Error());
+      environment.scheduler,
+      environment.key_value_store.get(cluster::get_room_key(take_id.room_id)), kRoomRecordTimeout,
+      Error());
   const auto entry = co_await read;
   pb::RoomRecord record;
-  if (!entry || !record.ParseFromString(entry->value)) co_return Error();
-  co_return record;
-}
-
-Future<BucketCheck> StateChecker::get_open_take_check(TakeId take_id) {
-  const Result<pb::RoomRecord> record = co_await read_room_record(take_id.room_id);
-  if (!record) co_return guard_.is_usable() ? BucketCheck::kOptional : BucketCheck::kNone;
-  const bool is_listed =
-      std::ranges::count(record->open_takes(), take_id.number, &pb::TakeDescription::number) != 0;
-  co_return is_listed ? BucketCheck::kNone : BucketCheck::kRequired;
-}
-
-BucketCheck StateChecker::get_take_check(const QuorumState& current) const {
-  const pb::TakeState& state = current.state;
-  if (!store::is_readable(state)) return BucketCheck::kNone;
-  // Disks that are older than the first seal make the stores seal the take again, with later times.
-  if (state.is_recovered() && state.archive().revision() == 0) return BucketCheck::kRequired;
-  // The earlier time counts, so that one wrong clock hides no restart.
-  return get_check(current, std::min(state.started_unix_ms(), state.sealed_unix_ms()));
+  if (!entry || !record.ParseFromString(entry->value)) co_return false;
+  co_return std::ranges::any_of(record.open_takes(), [&](const pb::TakeDescription& take) {
+    return take.number() == take_id.number && !take.is_sealing();
+  });
 }
 
 Future<Result<QuorumState>> StateChecker::read_checked_state(TakeId take_id) {
   Result<QuorumState> current = co_await catalog_.read_confirmed_state(take_id);
-  if (!current) co_return current;
-  BucketCheck check = get_take_check(*current);
+  if (!current || is_registered(*current) || current->state.is_deleted() ||
+      is_left_to_archive(*current))
+    co_return current;
+  auto read = check_state(*current);
+  if (current->registration_count != 0)
+    read = select_read(std::move(read), catalog_.read_confirmed_state(take_id, true));
+  co_return co_await read;
+}
+
+Future<Result<QuorumState>> StateChecker::check_state(QuorumState current) {
+  const TakeId take_id = store::to_take_id(current.state.take());
   // An old disk or a late chunk can reopen an archived take.
-  if (store::is_open(current->state) && current->has_open_replica)
-    check = co_await get_open_take_check(take_id);
-  if (check == BucketCheck::kNone) co_return current;
-  auto read = limit_optional_read(catalog_.get_environment().scheduler, check,
-                                  read_archived_state(take_id));
-  const Result<ArchivedState> archived = co_await read;
-  if (!archived) co_return check == BucketCheck::kOptional ? current : archived.error();
-  co_return co_await correct_state(std::move(*current), archived->listing, archived->annotations);
+  if (store::is_open(current.state)) {
+    const bool is_recording = co_await is_open_in_room_record(take_id);
+    if (is_recording) co_return current;
+  }
+  const Result<ArchivedState> archived = co_await read_archived_state(take_id);
+  if (!archived) co_return archived.error();
+  co_return co_await correct_state(std::move(current), archived->listing, archived->annotations);
 }
 
 Future<Result<StateChecker::ArchivedState>> StateChecker::read_archived_state(TakeId take_id) {
@@ -182,30 +166,6 @@ Future<Result<StateChecker::ArchivedState>> StateChecker::read_archived_state(Ta
   if (!listing->is_deleted) annotations = co_await takes_.get_annotations(*listing);
   if (!annotations) co_return annotations.error();
   co_return ArchivedState{*listing, *annotations};
-}
-
-Future<int64_t> StateChecker::find_clock_origin_unix_ms(RoomId room_id, QuorumState take) {
-  if (store::is_readable(take.state) && !take.state.is_recovered()) {
-    const auto manifest = co_await read_stored_manifest(catalog_, take, store::kNewestRevision);
-    if (manifest && !manifest->description().segments().empty()) {
-      const Duration room_age = manifest->description().segments(0).start_tick() * kFrameDuration;
-      co_return std::min(take.state.started_unix_ms(), take.state.sealed_unix_ms()) -
-          room_age / 1ms;
-    }
-  }
-  const Result<pb::RoomRecord> record = co_await read_room_record(room_id);
-  if (!record) co_return 0;
-  const int64_t other_unix_ms = record->coordinator_clock_origin_unix_ms();
-  co_return std::min(record->clock_origin_unix_ms(),
-                     other_unix_ms == 0 ? INT64_MAX : other_unix_ms);
-}
-
-Future<BucketCheck> StateChecker::get_room_check(RoomId room_id, std::vector<TakeId> take_ids) {
-  const TakeId take_id = take_ids.empty() ? TakeId{room_id, 0} : take_ids.back();
-  const Result<QuorumState> take = co_await catalog_.read_state(take_id);
-  if (!take) co_return BucketCheck::kRequired;
-  const int64_t origin_unix_ms = co_await find_clock_origin_unix_ms(room_id, *take);
-  co_return get_check(*take, origin_unix_ms + protocol::kInitialRoomTime / 1ms);
 }
 
 }  // namespace cuckoo::archive

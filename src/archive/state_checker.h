@@ -1,7 +1,6 @@
 #pragma once
 
 #include "archive/archived_takes.h"
-#include "coordinator/timeout.h"
 #include "store/client/blob_format.h"
 
 // The bucket outranks the stores, whose disks can be older ones: its removals apply to them, and a
@@ -15,21 +14,24 @@ inline bool is_left_to_archive(const store::QuorumState& current) {
          (store::is_open(current.state) && !current.has_open_replica);
 }
 
-/// Whether an answer of the stores needs the bucket's confirmation.
-enum class BucketCheck {
-  kNone,
-  /// A failure of the bucket is ignored, because one replica that has answered has lost nothing, or
-  /// because the take is open and etcd is silent.
-  kOptional,
-  kRequired
-};
+/// True if the bucket has nothing of the room that the stores' `answer` does not account for.
+bool is_registered(const auto& answer) { return answer.registration_count >= store::kWriteQuorum; }
 
-/// Makes the `read` of an optional check fail long before a silent bucket's timeout.
+/// For a first quorum with one registration. Returns `checked_read`, which needs the bucket, unless
+/// `repeated_read` finds a second registration before that has succeeded.
 template <typename T>
-Future<Result<T>> limit_optional_read(Scheduler& scheduler, BucketCheck check,
-                                      Future<Result<T>> read) {
-  if (check != BucketCheck::kOptional) return read;
-  return coordinator::limit_duration(scheduler, std::move(read), 1s, Error());
+Future<Result<T>> select_read(Future<Result<T>> checked_read, Future<Result<T>> repeated_read) {
+  const Promise<Result<T>> result;
+  const Promise<> repetition_end;
+  repeated_read.then([=](Result<T> answer) {
+    if (answer && is_registered(*answer)) result.resolve(std::move(answer));
+    repetition_end.resolve({});
+  });
+  checked_read.then([=](Result<T> answer) {
+    if (answer) return result.resolve(std::move(answer));
+    repetition_end.get_future().then([=](Unit) { result.resolve(answer); });
+  });
+  return result.get_future();
 }
 
 class StateChecker {
@@ -41,8 +43,6 @@ class StateChecker {
   /// Returns the take's state as the bucket corrects it, and gives the stores the removals and
   /// annotations that they lack.
   Future<Result<store::QuorumState>> read_checked_state(TakeId take_id);
-  /// `take_ids` are the room's takes that the stores have listed before this call.
-  Future<BucketCheck> get_room_check(RoomId room_id, std::vector<TakeId> take_ids);
 
  private:
   struct ArchivedState {
@@ -51,15 +51,9 @@ class StateChecker {
   };
 
   Future<Result<ArchivedState>> read_archived_state(TakeId take_id);
-  /// For what the replicas of `current` have stored from `start_unix_ms` on.
-  [[nodiscard]] BucketCheck get_check(const store::QuorumState& current,
-                                      int64_t start_unix_ms) const;
-  [[nodiscard]] BucketCheck get_take_check(const store::QuorumState& current) const;
-  Future<BucketCheck> get_open_take_check(TakeId take_id);
-  /// From `take`, which is of the room, or else from the room's record. Returns 0 without either.
-  Future<int64_t> find_clock_origin_unix_ms(RoomId room_id, store::QuorumState take);
-  /// Returns an empty record if the room has none.
-  Future<Result<pb::RoomRecord>> read_room_record(RoomId room_id);
+  Future<Result<store::QuorumState>> check_state(store::QuorumState current);
+  /// False if etcd is silent.
+  Future<bool> is_open_in_room_record(TakeId take_id);
   Future<Result<store::QuorumState>> correct_state(store::QuorumState current, TakeListing listing,
                                                    pb::TakeAnnotations annotations);
 

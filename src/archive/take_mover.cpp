@@ -204,11 +204,8 @@ Future<Result<pb::TakeState>> TakeMover::record_progress(TakeId take_id,
   pb::ArchiveProgress& archive = *state.mutable_archive();
   if (list_removals(state).is_deleted) {
     archive.set_has_tombstone(true);
-    // The tombstone lacks the take's own times, which this one must not precede, or else reads of
-    // an old disk's state would skip the bucket after the expiry. So the latest clock counts.
-    const int64_t own_unix_ms = to_unix_ms(catalog_.get_environment().scheduler.get_wall_time());
     if (is_durable_ && archive.finish_unix_ms() == 0)
-      archive.set_finish_unix_ms(std::max(own_unix_ms, current->wall_time_unix_ms));
+      archive.set_finish_unix_ms(to_unix_ms(catalog_.get_environment().scheduler.get_wall_time()));
   } else {
     archive.set_erasure_count(state.erased_member_ids_size());
   }

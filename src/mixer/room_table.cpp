@@ -114,9 +114,12 @@ Future<Result<pb::RoomState>> RoomTable::create_room(pb::CreateRoomRequest reque
     record.set_coordinator_clock_origin_unix_ms(request.coordinator_unix_ms() - room_age / 1ms);
   const auto room = add_room(thread_index, ArenaRecord(record), RoomTime(room_age));
   if (!room) co_return room.error();
+  const auto register_room = context_.take_writer.prepare_room_registration(request.room_id());
   auto start =
       (*room)->start_as_primary(placement.epoch(), 0, cluster::make_claim_transaction(request));
-  co_return co_await start;
+  Result<pb::RoomState> state = co_await start;
+  if (state) register_room();
+  co_return state;
 }
 
 Future<Result<pb::RoomState>> RoomTable::recover_room(pb::RecoverRoomRequest request) {

@@ -39,6 +39,7 @@ ArchiveCluster::ArchiveCluster(uint64_t seed, store::StoreOptions options,
                                std::map<std::string, std::string> objects, size_t store_count)
     : StoreCluster(store_count, seed, options) {
   bucket.objects = std::move(objects);
+  registers_rooms = true;
   // Only a coordinator has a share of the placement groups.
   reader_.emplace(*this, "reader", pb::NODE_ROLE_UNSPECIFIED, kMoveAtOnce);
   plain_client = exchange_client(std::move(reader_->client));

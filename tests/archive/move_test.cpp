@@ -362,8 +362,9 @@ TEST(ArchiveOutage, DoesNotAffectTakesOnTheStoresAfterOneStoreRestarts) {
   cluster.run_for(2s);
   cluster.start_store(0);
   ASSERT_TRUE(cluster.wait_until_settled());
-  cluster.kill_store(1);
   cluster.bucket.faults.is_down = true;
+  // The restarted store is then in the first quorum.
+  cluster.stores[1].node->process.stall_for(100ms);
   EXPECT_TRUE(cluster.verify_take(take_id));
 }
 
@@ -374,7 +375,7 @@ TEST(ArchiveOutage, OfASilentBucketBrieflyDelaysTakesOnTheStoresAfterOneStoreRes
   cluster.run_for(2s);
   cluster.start_store(0);
   ASSERT_TRUE(cluster.wait_until_settled());
-  cluster.kill_store(1);
+  cluster.stores[1].node->process.stall_for(100ms);
   cluster.bucket.faults = {.delay_probability = 1};
   const Time start_time = cluster.simulation.world.get_true_time();
   EXPECT_EQ(cluster.wait_for(client.list_room_takes(take_id.room_id, "", 9))->manifests.size(), 1);

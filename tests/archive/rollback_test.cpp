@@ -3,7 +3,6 @@
 #include "archive/layout.h"
 #include "store/client/take_catalog.h"
 #include "tests/archive/archive_cluster.h"
-#include "tests/known_issue.h"
 
 // All three disks of a group return to an earlier state, which the operator accepts.
 
@@ -218,21 +217,6 @@ TEST(ArchiveErasure, CoversATakeOnADiskThatWasGivenUpAndReturns) {
   ASSERT_TRUE(cluster.wait_until_settled());
   ASSERT_TRUE(cluster.wait_for(client.read_stem(take_id, 1, {})));
   ASSERT_TRUE(cluster.wait_for(client.erase_user("user-2")));
-  EXPECT_FALSE(cluster.wait_for(client.read_stem(take_id, 2, {})));
-}
-
-TEST(ArchiveErasure, IsNotUndoneByOldDisksOfStoresWithSlowClocks) {
-  ArchiveCluster cluster;
-  store::StoreClient& client = cluster.get_client();
-  cluster.start_coordinators({.is_durable = true, .keep_duration = 24h});
-  const TakeId take_id = cluster.record_take();
-  cluster.run_for(10s);
-  const auto images = cluster.copy_disks();
-  ASSERT_TRUE(cluster.wait_for(client.erase_user("user-2")));
-  cluster.restore_disks(images);
-  cluster.advance_store_clocks(-1h);
-  EXPECT_KNOWN_ISSUE("WRONG-112", EXPECT_FALSE(cluster.wait_for(client.read_stem(take_id, 2, {}))));
-  cluster.advance_store_clocks(1h);
   EXPECT_FALSE(cluster.wait_for(client.read_stem(take_id, 2, {})));
 }
 

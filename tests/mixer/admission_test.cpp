@@ -41,6 +41,13 @@ TEST(Admission, KeepsTheReserveSpreadsStandbysAndResumes) {
   EXPECT_TRUE(cluster.create_room(room_id, 2));
 }
 
+TEST(Admission, OnlyTheMixerThatHasCreatedARoomRegistersItWithTheStores) {
+  MixerCluster cluster;
+  ASSERT_TRUE(cluster.create_room(1, 2));
+  EXPECT_FALSE(cluster.create_room(1, 2, 3));
+  EXPECT_EQ(cluster.registered_room_ids, std::vector<RoomId>{1});
+}
+
 TEST(Admission, ARoomWithoutMembersOutlivesItsPrimary) {
   MixerCluster cluster;
   ASSERT_TRUE(cluster.create_room(1, 2));

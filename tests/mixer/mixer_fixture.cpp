@@ -57,6 +57,9 @@ class FakeTakeWriter final : public store::TakeWriter {
                           uint64_t /*receipt*/) override {
     CUCKOO_CHECK(!"the control thread saves no declarations");
   }
+  std::function<void()> prepare_room_registration(RoomId room_id) override {
+    return [this, room_id] { cluster_.registered_room_ids.push_back(room_id); };
+  }
   void save_description(const pb::TakeDescription& /*description*/) override {}
   [[nodiscard]] bool has_unsaved_description(RoomId /*room_id*/) const override { return false; }
   Future<Status> write_fence(TakeId /*take_id*/, pb::CaptureFence /*fence*/) override {

@@ -64,6 +64,8 @@ class UpgradeTest(unittest.TestCase):
         subprocess.run([os.environ["CUCKOO_PROGRAM"], "secrets", "generate",
                         "--output-dir", directory / "secrets"], check=True)
         (directory / "cluster-secret").replace(directory / "secrets/cluster-secret")
+        retirement_file = directory / "store-0/data/retire-former-disks"
+        retirement_file.touch()
         with run_cluster(directory) as cluster:
             upload_spool(cluster, expected["spooled_take_id"])
             self.check_finished_takes(cluster, expected)
@@ -77,12 +79,16 @@ class UpgradeTest(unittest.TestCase):
             self.assertTrue(spooled_take["is_complete"])
             former_keys = run_etcdctl(cluster, "get", "--prefix", "--keys-only", "/cuckoo/v1/")
             self.assertEqual(former_keys, "")
+            self.assertTrue(cluster.call_api("erase_user", user_id="unknown")["is_complete"])
+            self.assertFalse(retirement_file.exists())
 
     def test_data_of_version_0_1_0_opens_whole(self) -> None:
         directory, expected = self.extract_fixture("0.1.0")
         with run_cluster(directory) as cluster:
             self.check_finished_takes(cluster, expected)
             self.check_open_room(cluster, **expected["open_room"])
+            # The file retire-former-disks is missing.
+            self.assertFalse(cluster.call_api("erase_user", user_id="unknown")["is_complete"])
 
     def check_finished_takes(self, cluster: Cluster, expected: Any) -> None:
         take_ids = [take["take_id"] for take in expected["takes"]]

@@ -135,6 +135,8 @@ Detached StoreCluster::replace_etcd() {
 }
 
 void StoreCluster::register_take(TakeId take_id) {
+  if (registers_rooms && registered_rooms_.insert(take_id.room_id).second)
+    get_writer().prepare_room_registration(take_id.room_id)();
   pb::RoomRecord record;
   record.ParseFromString(
       simulation.etcd.get_key_space().get_entry(cluster::get_room_key(take_id.room_id)).value);

@@ -59,6 +59,8 @@ class StoreCluster {
   std::set<FrameId> appended_frames;
   /// With the time from each frame's append to its acknowledgement.
   std::map<FrameId, Duration> saved_frames;
+  /// A room's first frame then registers it with its replicas, as its creation on a mixer does.
+  bool registers_rooms = false;
 
   TakeWriter& get_writer(size_t index = 0) { return *writers_.at(index); }
   StoreClient& get_client() { return *client_; }
@@ -138,6 +140,7 @@ class StoreCluster {
   std::vector<std::unique_ptr<TakeWriter>> writers_;
   std::unique_ptr<StoreClient> client_;
   std::set<TakeId> registered_takes_;
+  std::set<RoomId> registered_rooms_;
   /// By receipt.
   std::vector<std::pair<FrameId, Time>> appends_;
 };

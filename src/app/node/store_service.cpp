@@ -59,20 +59,22 @@ class StoreService final : public Service {
     if (!chunk_store) return chunk_store.error();
     chunk_store_ = std::move(*chunk_store);
     store::StoreOptions options = choose_store_options(config);
-    // A file instead of a setting: it applies to one successful start, and a missed mount lacks it.
-    std::error_code error;
-    const auto accept_file = std::filesystem::path(config.data_dir) / "accept-data-loss";
-    options.accepts_data_loss = std::filesystem::exists(accept_file, error);
-    if (error) return config::make_setting_error("data_dir", error.message());
-    const auto readmit_file = std::filesystem::path(config.data_dir) / "readmit-disk";
-    options.readmits_disk = std::filesystem::exists(readmit_file, error);
-    if (error) return config::make_setting_error("data_dir", error.message());
+    // Files instead of settings: each applies to one successful start, and a missed mount lacks it.
+    std::vector<std::filesystem::path> flag_files;
+    for (const auto& [name, option] :
+         {std::pair("accept-data-loss", &options.accepts_data_loss),
+          std::pair("readmit-disk", &options.readmits_disk),
+          std::pair("retire-former-disks", &options.retires_former_disks)}) {
+      const auto path = std::filesystem::path(config.data_dir) / name;
+      std::error_code error;
+      *option = std::filesystem::exists(path, error);
+      if (error) return config::make_setting_error("data_dir", error.message());
+      if (*option) flag_files.push_back(path);
+    }
     store_node_ =
         store::create_store_node(context.environment, context.directory, *chunk_store_, options);
-    if (options.accepts_data_loss)
-      delete_file_when_ready(context.environment.scheduler, *store_node_, accept_file);
-    if (options.readmits_disk)
-      delete_file_when_ready(context.environment.scheduler, *store_node_, readmit_file);
+    for (const std::filesystem::path& path : flag_files)
+      delete_file_when_ready(context.environment.scheduler, *store_node_, path);
     return {};
   }
 

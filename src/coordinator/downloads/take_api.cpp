@@ -159,8 +159,14 @@ ApiReply TakeApi::erase_user(ApiRequest request) {
   api::Erasure erasure;
   erasure.set_is_complete(!rooms->is_active && *are_rooms_erased);
   erasure.set_erased_take_count(result->erased_take_count);
-  if (result->has_open_take || result->has_late_chunks || !result->damaged_store_ids.empty())
+  if (result->has_open_take || result->has_late_chunks || result->has_unretired_loss ||
+      !result->damaged_store_ids.empty())
     erasure.set_is_complete(false);
+  if (result->has_unretired_loss) {
+    log_warning(
+        "a user erasure is incomplete: a disk from before an accepted loss or the upgrade can "
+        "return. Create retire-former-disks once none will (docs/runbooks/store-down.md)");
+  }
   if (result->has_late_chunks)
     log_warning("a user erasure is incomplete: a store has chunks that the archive lacks");
   for (const std::string& store_id : result->damaged_store_ids) {

@@ -314,6 +314,16 @@ TEST_F(TakeApiTest, ErasureIsIncompleteWhileTheUserIsInAnOpenTake) {
   EXPECT_EQ(merge_pages<api::TakePage>("/v1/users/user-2/takes?").takes_size(), 1);
 }
 
+TEST_F(TakeApiTest, ErasureIsIncompleteFromAnAcceptedLossUntilTheFormerDisksAreRetired) {
+  for (const bool is_retired : {false, true}) {
+    cluster.options.accepts_data_loss = !is_retired;
+    cluster.options.retires_former_disks = is_retired;
+    cluster.start_store(0);
+    cluster.run_for(10s);
+    EXPECT_EQ(call_api<api::Erasure>("DELETE", "/v1/users/user-1")->is_complete(), is_retired);
+  }
+}
+
 TEST_F(TakeApiTest, OnlyTheApiKeyGetsTheCauseOfAServerError) {
   finish_take(1);
   const std::string query =

@@ -33,6 +33,8 @@ struct UserErasure {
   std::vector<std::string> damaged_store_ids;
   /// A store has chunks of a moved take that the archive lacks. No index lists their users.
   bool has_late_chunks = false;
+  /// A disk that was away during an accepted loss can return with takes that no store knows.
+  bool has_unretired_loss = false;
 };
 
 /// Changes with everything that readers see of a finished take.

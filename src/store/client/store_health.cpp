@@ -35,6 +35,7 @@ bool StoreHealth::take_probe_turn(Time now, size_t store_count) {
 void StoreHealth::record_response(Time now, const pb::AppendResponse& response) {
   accepting_until = Time::max();
   contact_time = now;
+  registration_token = response.registration_token();
   is_slow = response.is_slow();
   is_low_on_space = response.is_low_on_space();
   uncounted_groups = to_group_set(response.uncounted_groups());

@@ -25,6 +25,7 @@ struct StoreHealth {
   Time needed_until = Time::min();
   GroupSet uncounted_groups;
   GroupSet waiting_groups;
+  uint64_t registration_token = 0;
   bool is_slow = false;
   bool is_low_on_space = false;
   bool is_full = false;

@@ -15,6 +15,25 @@ namespace {
 constexpr int kQuorumAttemptCount = 4;
 constexpr Duration kQuorumRetryDelay = 100ms;
 
+/// A former replica can have an older map, by which it is still a current one.
+template <typename Response>
+size_t count_registrations(const pb::PlacementMap& map, RoomId room_id,
+                           const Answers<Response>& answers) {
+  const std::set<StoreIndex> replaced_indexes = find_replaced_stores(map, answers);
+  return std::ranges::count_if(answers, [&](const auto& answer) {
+    return answer.second.is_room_registered() && !replaced_indexes.contains(answer.first) &&
+           std::ranges::count(get_replicas(get_group(map, room_id)), answer.first) != 0;
+  });
+}
+
+/// True unless the answer of another replica can give the room a second registration.
+template <typename Response>
+bool is_registration_decided(const pb::PlacementMap& map, RoomId room_id,
+                             const Answers<Response>& answers) {
+  return count_registrations(map, room_id, answers) >= kWriteQuorum ||
+         answers.size() == get_holders(get_group(map, room_id)).size();
+}
+
 QuorumState merge_answers(const pb::PlacementMap& map, TakeId take_id,
                           const Answers<pb::TakeStateResponse>& answers) {
   std::vector<StoreIndex> holders = get_holders(get_group(map, take_id.room_id));
@@ -22,11 +41,6 @@ QuorumState merge_answers(const pb::PlacementMap& map, TakeId take_id,
   for (const auto& [index, response] : answers) {
     result.state = merge_states(result.state, response.state());
     result.has_open_replica |= response.has_open_take();
-    const int64_t start_unix_ms = response.holding_start_unix_ms();
-    result.min_holding_start_unix_ms = std::min(result.min_holding_start_unix_ms, start_unix_ms);
-    result.max_holding_start_unix_ms = std::max(result.max_holding_start_unix_ms, start_unix_ms);
-    result.wall_time_unix_ms = std::max(result.wall_time_unix_ms, response.wall_time_unix_ms());
-    result.expired_unix_ms = std::max(result.expired_unix_ms, response.expired_unix_ms());
     if (!is_readable(response.state())) continue;
     result.addresses.push_back(map.stores(index).address());
     std::erase(holders, index);
@@ -35,24 +49,28 @@ QuorumState merge_answers(const pb::PlacementMap& map, TakeId take_id,
   const size_t current_count = std::ranges::count_if(answers, [&](const auto& answer) {
     return get_visible_version(answer.second.state()) == get_visible_version(result.state);
   });
+  result.registration_count = count_registrations(map, take_id.room_id, answers);
   result.is_confirmed = current_count >= kWriteQuorum;
   return result;
 }
 
-Future<Result<QuorumState>> query_state(QuorumCaller caller, TakeId take_id, bool has_archive) {
+Future<Result<QuorumState>> query_state(QuorumCaller caller, TakeId take_id, bool has_archive,
+                                        bool awaits_registrations) {
   const pb::PlacementGroup& group = get_group(caller.get_map(), take_id.room_id);
   auto request = make_take_message<pb::TakeStateRequest>(take_id);
   request.set_group_epoch(group.epoch());
-  const auto is_sufficient = [take_id](const pb::PlacementMap& map, const auto& answers) {
-    return has_read_quorum(get_group(map, take_id.room_id), get_votes(map, answers));
+  const auto is_sufficient = [=](const pb::PlacementMap& map, const auto& answers) {
+    return has_read_quorum(get_group(map, take_id.room_id), get_votes(map, answers)) &&
+           (!awaits_registrations || is_registration_decided(map, take_id.room_id, answers));
   };
   auto round =
       caller.call_stores<pb::TakeStateResponse>(get_holders(group), request, is_sufficient);
   const auto answers = co_await round;
   if (!answers) co_return answers.error();
-  QuorumState current = merge_answers(caller.get_map(), take_id, *answers);
-  if (current.expired_unix_ms != 0 && !has_archive) co_return make_no_archive_error();
-  co_return current;
+  for (const auto& [index, response] : *answers) {
+    if (response.expired_unix_ms() != 0 && !has_archive) co_return make_no_archive_error();
+  }
+  co_return merge_answers(caller.get_map(), take_id, *answers);
 }
 
 Future<Status> append_to_quorum(QuorumCaller caller, pb::AppendRequest request) {
@@ -93,7 +111,7 @@ bool can_answer_listing(const pb::PlacementMap& map, const GroupSet& groups,
   });
 }
 
-TakeIdPage merge_listings(const pb::ListTakesRequest& request,
+TakeIdPage merge_listings(const pb::PlacementMap& map, const pb::ListTakesRequest& request,
                           const Answers<pb::ListTakesResponse>& answers) {
   std::set<std::string> sort_keys;
   for (const auto& [index, response] : answers) {
@@ -101,12 +119,16 @@ TakeIdPage merge_listings(const pb::ListTakesRequest& request,
   }
   // Stores list one key past the limit, which shows whether another page follows.
   TakeIdPage page = make_take_id_page(sort_keys, request.limit());
-  page.has_moved_takes = std::ranges::any_of(
-      answers, [](const auto& answer) { return answer.second.has_moved_takes(); });
+  for (const auto& [index, response] : answers) {
+    page.has_moved_takes |= response.has_moved_takes();
+    page.has_unretired_loss |= response.has_unretired_loss();
+  }
+  page.registration_count = count_registrations(map, request.room_id(), answers);
   return page;
 }
 
-Future<Result<TakeIdPage>> query_take_ids(QuorumCaller caller, pb::ListTakesRequest request) {
+Future<Result<TakeIdPage>> query_take_ids(QuorumCaller caller, pb::ListTakesRequest request,
+                                          bool awaits_registrations) {
   request.set_map_version(caller.get_map().version());
   GroupSet groups = ~GroupSet();
   std::vector<StoreIndex> stores(caller.get_map().stores_size());
@@ -115,13 +137,15 @@ Future<Result<TakeIdPage>> query_take_ids(QuorumCaller caller, pb::ListTakesRequ
     groups.reset().set(get_group_index(request.room_id()));
     stores = get_holders(get_group(caller.get_map(), request.room_id()));
   }
-  const auto is_sufficient = [groups](const pb::PlacementMap& map, const auto& answers) {
-    return can_answer_listing(map, groups, answers);
+  const auto is_sufficient = [=, room_id = request.room_id()](const pb::PlacementMap& map,
+                                                              const auto& answers) {
+    return can_answer_listing(map, groups, answers) &&
+           (!awaits_registrations || is_registration_decided(map, room_id, answers));
   };
   auto round = caller.call_stores<pb::ListTakesResponse>(stores, request, is_sufficient);
   const auto answers = co_await round;
   if (!answers) co_return answers.error();
-  co_return merge_listings(request, *answers);
+  co_return merge_listings(caller.get_map(), request, *answers);
 }
 
 }  // namespace
@@ -176,23 +200,27 @@ Future<Status> TakeCatalog::append_chunks(pb::AppendRequest request) {
   });
 }
 
-Future<Result<QuorumState>> TakeCatalog::read_state(TakeId take_id) {
-  return retry_quorum_call<QuorumState>(
-      [=, this](const QuorumCaller& caller) { return query_state(caller, take_id, has_archive_); });
+Future<Result<QuorumState>> TakeCatalog::read_state(TakeId take_id, bool awaits_registrations) {
+  return retry_quorum_call<QuorumState>([=, this](const QuorumCaller& caller) {
+    return query_state(caller, take_id, has_archive_, awaits_registrations);
+  });
 }
 
-Future<Result<QuorumState>> TakeCatalog::read_confirmed_state(TakeId take_id) {
-  Result<QuorumState> current = co_await read_state(take_id);
+Future<Result<QuorumState>> TakeCatalog::read_confirmed_state(TakeId take_id,
+                                                              bool awaits_registrations) {
+  Result<QuorumState> current = co_await read_state(take_id, awaits_registrations);
   if (!current) co_return current;
   const Status status = co_await confirm_state(*current);
   if (!status) co_return status.error();
   co_return current;
 }
 
-Future<Result<TakeIdPage>> TakeCatalog::list_take_ids(pb::ListTakesRequest request) {
+Future<Result<TakeIdPage>> TakeCatalog::list_take_ids(pb::ListTakesRequest request,
+                                                      bool awaits_registrations) {
   request.set_lists_moved_takes(has_archive_);
-  return retry_quorum_call<TakeIdPage>(
-      [request](const QuorumCaller& caller) { return query_take_ids(caller, request); });
+  return retry_quorum_call<TakeIdPage>([=](const QuorumCaller& caller) {
+    return query_take_ids(caller, request, awaits_registrations);
+  });
 }
 
 }  // namespace cuckoo::store

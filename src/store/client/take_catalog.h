@@ -15,6 +15,10 @@ struct TakeIdPage {
   std::string last_sort_key;  ///< Empty on the last page.
   /// A store that has answered knows of a moved take, which need not match the request.
   bool has_moved_takes = false;
+  /// A store that has answered knows of an accepted loss whose former disks can return.
+  bool has_unretired_loss = false;
+  /// As in QuorumState.
+  size_t registration_count = 0;
 };
 
 struct QuorumState {
@@ -25,14 +29,9 @@ struct QuorumState {
   bool is_confirmed = false;
   /// A replica stores the take as open. An unknown take has an open `state` too.
   bool has_open_replica = false;
-  /// The earliest and the latest time at which a holder that has answered last opened its files or
-  /// joined the group.
-  int64_t min_holding_start_unix_ms = INT64_MAX;
-  int64_t max_holding_start_unix_ms = INT64_MIN;
-  /// By the latest clock of the holders that have answered.
-  int64_t wall_time_unix_ms = 0;
-  /// The states of the group's archived takes that ended up to this time can have expired, or 0.
-  int64_t expired_unix_ms = 0;
+  /// How many of the current replicas that have answered have registered the room. From
+  /// kWriteQuorum on, the answers together have all that the stores have ever acknowledged of it.
+  size_t registration_count = 0;
 };
 
 /// A change that reached one replica spreads to the others.
@@ -51,9 +50,12 @@ class TakeCatalog {
         environment_(transport_.get_environment()),
         placement_(environment_) {}
 
-  Future<Result<QuorumState>> read_state(TakeId take_id);
+  /// With `awaits_registrations`, this and the other reads wait until two replicas that have
+  /// registered the room have answered, or all have.
+  Future<Result<QuorumState>> read_state(TakeId take_id, bool awaits_registrations = false);
   /// Calls read_state() and confirm_state().
-  Future<Result<QuorumState>> read_confirmed_state(TakeId take_id);
+  Future<Result<QuorumState>> read_confirmed_state(TakeId take_id,
+                                                   bool awaits_registrations = false);
   /// Sends `request` with the state of `current` to its holders in turn, until one serves it.
   template <typename Response, typename Request>
   Future<Result<Response>> read_from_replica(QuorumState current, Request request) {
@@ -76,7 +78,8 @@ class TakeCatalog {
   /// Like write_state(), for all of `request`'s chunks, which are of one take. Fails with
   /// kRateLimited if they exceed the member's quota.
   Future<Status> append_chunks(pb::AppendRequest request);
-  Future<Result<TakeIdPage>> list_take_ids(pb::ListTakesRequest request);
+  Future<Result<TakeIdPage>> list_take_ids(pb::ListTakesRequest request,
+                                           bool awaits_registrations = false);
   /// Declares that the callers of list_take_ids() also consult the archive.
   void enable_archive() { has_archive_ = true; }
 

@@ -49,6 +49,22 @@ class ChunkingTakeWriter final : public TakeWriter {
     frame_writer_.append_declaration(take_id, member_id, declaration, receipt);
   }
 
+  std::function<void()> prepare_room_registration(RoomId room_id) override {
+    std::map<std::string, pb::RegisterRoomRequest> requests;
+    if (const MapPointer& map = replicator_.get_map()) {
+      for (const StoreIndex index : get_replicas(get_group(*map, room_id))) {
+        pb::RegisterRoomRequest& request = requests[map->stores(index).address()];
+        request.set_room_id(room_id);
+        request.set_registration_token(
+            replicator_.get_health().get_stores()[index]->registration_token);
+      }
+    }
+    return [this, requests = std::move(requests)] {
+      for (const auto& [address, request] : requests)
+        std::ignore = environment_.transport.call<pb::Empty>(address, request, kStoreCallTimeout);
+    };
+  }
+
   void save_description(const pb::TakeDescription& description) override {
     if (description.is_sealing())
       return description_changes_.remove_take({description.room_id(), description.number()});

@@ -32,6 +32,12 @@ class TakeWriter : public FrameSink {
   /// Adopts the placement map of the store at `address` if it is newer.
   virtual void fetch_map(const std::string& /*address*/) {}
 
+  /// Call it before the room exists, and the result once this node's write has created it. The
+  /// room's takes can then be read while the archive is unavailable.
+  virtual std::function<void()> prepare_room_registration(RoomId /*room_id*/) {
+    return [] {};
+  }
+
   /// Saves what has changed since the last call for this take, so that the stores can describe it
   /// if no mixer seals it. Does nothing once the take is sealing.
   virtual void save_description(const pb::TakeDescription& description) = 0;

@@ -25,14 +25,16 @@ Future<Result<bool>> has_open_take(TakeCatalog& catalog, std::string user_id) {
   co_return false;
 }
 
-Future<Result<size_t>> erase_from_finished_takes(TakeCatalog& catalog, std::string user_id) {
+Future<Result<UserErasure>> erase_from_finished_takes(TakeCatalog& catalog, std::string user_id) {
   pb::ListTakesRequest request;
   request.set_user_hash(hash_user_id(user_id));
   request.set_limit(kMaxTakesPerPage);
-  size_t erased_count = 0;
+  UserErasure erasure;
   do {
     const Result<TakeIdPage> page = co_await catalog.list_take_ids(request);
-    if (!page) co_return erased_count == 0 ? page.error() : to_unknown_outcome(page.error());
+    if (!page)
+      co_return erasure.erased_take_count == 0 ? page.error() : to_unknown_outcome(page.error());
+    erasure.has_unretired_loss |= page->has_unretired_loss;
     const auto erase_from_take = [&](size_t index) -> Future<Status> {
       Result<QuorumState> current = co_await catalog.read_state(page->take_ids[index]);
       if (!current) co_return current.error();
@@ -41,7 +43,7 @@ Future<Result<size_t>> erase_from_finished_takes(TakeCatalog& catalog, std::stri
       for (const pb::TakeState::User& user : state.users()) {
         if (user.user_hash() == request.user_hash()) state.add_erased_member_ids(user.member_id());
       }
-      if (state.erased_member_ids_size() != initial_count) ++erased_count;
+      if (state.erased_member_ids_size() != initial_count) ++erasure.erased_take_count;
       // An unchanged state is written too: an earlier attempt may have reached one replica only.
       co_return co_await catalog.write_state(state);
     };
@@ -50,7 +52,7 @@ Future<Result<size_t>> erase_from_finished_takes(TakeCatalog& catalog, std::stri
     if (!status) co_return to_unknown_outcome(status.error());
     request.set_start_after(page->last_sort_key);
   } while (!request.start_after().empty());
-  co_return erased_count;
+  co_return erasure;
 }
 
 }  // namespace
@@ -59,9 +61,10 @@ Future<Result<UserErasure>> erase_user(TakeCatalog& catalog, std::string user_id
   // Checked first: a take that finishes during the erasure can be missed by it.
   const Result<bool> is_in_open_take = co_await has_open_take(catalog, user_id);
   if (!is_in_open_take) co_return is_in_open_take.error();
-  const Result<size_t> erased_count = co_await erase_from_finished_takes(catalog, user_id);
-  if (!erased_count) co_return erased_count.error();
-  UserErasure erasure{*erased_count, *is_in_open_take};
+  const Result<UserErasure> result = co_await erase_from_finished_takes(catalog, user_id);
+  if (!result) co_return result;
+  UserErasure erasure = *result;
+  erasure.has_open_take = *is_in_open_take;
   const auto snapshot = co_await read_placement_snapshot(catalog.get_environment().key_value_store);
   if (!snapshot) co_return to_unknown_outcome(snapshot.error());
   for (const pb::PlacedStore& store : catalog.get_map()->stores()) {

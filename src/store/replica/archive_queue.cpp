@@ -114,13 +114,16 @@ Future<Status> ArchiveQueueService::expire_group_states(uint32_t group_index, in
   std::string first_key = make_queue_key(pb::ARCHIVE_QUEUE_EXPIRING, group_index, 0);
   const std::string end_key = make_queue_key(pb::ARCHIVE_QUEUE_EXPIRING, group_index, end_unix_ms);
   std::vector<std::string> keys;
-  const auto expire_page = [&](DiskTransaction& transaction) {
+  const auto list_page = [&](DiskReader& reader) {
     keys.clear();
-    transaction.scan_keys(first_key, end_key, [&](std::string_view key, std::string_view) {
+    reader.scan_keys(first_key, end_key, [&](std::string_view key, std::string_view) {
       keys.emplace_back(key);
       return keys.size() < kArchiveQueuePageTakes;
     });
+  };
+  const auto expire_page = [&](DiskTransaction& transaction) {
     for (const std::string& key : keys) {
+      if (!transaction.read_record(key)) continue;
       const TakeId take_id = parse_entry_key(key);
       const pb::TakeState state = read_state(transaction, take_id);
       if (!is_expired(transaction, state)) {
@@ -131,7 +134,10 @@ Future<Status> ArchiveQueueService::expire_group_states(uint32_t group_index, in
     }
   };
   do {
-    const Status status = co_await replica_.run_write(expire_page);
+    Status status = co_await replica_.run_read(list_page);
+    // First, because a read can see the removal before its write job has resolved.
+    for (const std::string& key : keys) replica_.rooms.forget_room(parse_entry_key(key).room_id);
+    if (status) status = co_await replica_.run_write(expire_page);
     if (!status) co_return status;
     if (!keys.empty()) first_key = keys.back() + '\0';
   } while (keys.size() == kArchiveQueuePageTakes);

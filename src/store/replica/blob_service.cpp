@@ -16,6 +16,13 @@ BlobService::BlobService(Replica& replica) : replica_(replica) {
   replica.add_handler(*this, &BlobService::fence_take);
   replica.add_handler(*this, &BlobService::list_take_blobs);
   replica.add_handler(*this, &BlobService::fetch_blobs);
+  replica.add_handler(*this, &BlobService::register_room);
+}
+
+Future<Result<pb::Empty>> BlobService::register_room(pb::RegisterRoomRequest request) {
+  if (replica_.get_current_groups()[get_group_index(request.room_id())])
+    replica_.rooms.register_room(request.room_id(), request.registration_token());
+  co_return pb::Empty();
 }
 
 std::set<TakeId> BlobService::extract_active_takes() {
@@ -76,6 +83,7 @@ Transport::Reply BlobService::append_chunks(std::string request_bytes) {
   *response.mutable_uncounted_groups() = to_group_indexes(replica_.trust.get_uncounted_groups());
   *response.mutable_waiting_groups() = to_group_indexes(replica_.peers.waiting_groups);
   *response.mutable_process_numbers() = replica_.list_process_numbers(groups);
+  response.set_registration_token(replica_.rooms.get_token());
   response.set_is_slow(replica_.disk.is_slow());
   response.set_is_low_on_space(replica_.disk.get_state().free_bytes <
                                replica_.options.get_low_space_bytes());

@@ -23,6 +23,7 @@ class BlobService {
   Transport::Reply append_chunks(std::string request_bytes);
   Future<Result<pb::TakeStateResponse>> fence_take(pb::FenceRequest request);
   Future<Result<pb::TakeStateResponse>> list_take_blobs(pb::ListBlobsRequest request);
+  Future<Result<pb::Empty>> register_room(pb::RegisterRoomRequest request);
   Future<Result<pb::FetchBlobsResponse>> fetch_blobs(pb::FetchBlobsRequest request);
 
   Replica& replica_;

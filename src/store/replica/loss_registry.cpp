@@ -6,6 +6,7 @@ namespace cuckoo::store {
 namespace {
 
 constexpr size_t kRequiredWeight = kReplicaCount - 1;
+constexpr uint64_t kUnrecordedLossId = 1;
 
 }  // namespace
 
@@ -18,6 +19,23 @@ void LossRegistry::accept_loss(uint64_t loss_id, const std::string& node_id) {
   if (identity.node_id() == node_id) loss.set_disk_id(identity.disk_id());
   *loss.mutable_disk_version() = make_disk_version(identity, node_id);
   *loss.mutable_verified_version() = identity.verified_version();
+}
+
+void LossRegistry::assume_unrecorded_loss() {
+  metadata_.get_identity().mutable_accepted_losses()->insert({kUnrecordedLossId, {}});
+}
+
+void LossRegistry::retire_losses() {
+  AcceptedLosses& losses = *metadata_.get_identity().mutable_accepted_losses();
+  for (const auto& [loss_id, loss] : AcceptedLosses(losses)) {
+    if (!loss.is_retirement()) losses[~loss_id].set_is_retirement(true);
+  }
+}
+
+bool LossRegistry::has_unretired_loss() const {
+  return std::any_of(losses_.begin(), losses_.end(), [&](const auto& loss) {
+    return !loss.second.is_retirement() && !losses_.contains(~loss.first);
+  });
 }
 
 void LossRegistry::load_identity() {

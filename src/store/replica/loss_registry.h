@@ -18,6 +18,10 @@ class LossRegistry {
 
   /// Adds a loss of store `node_id` to the identity. Call it before load_identity().
   void accept_loss(uint64_t loss_id, const std::string& node_id);
+  /// The same for the losses that an earlier release may have accepted, which left no record.
+  void assume_unrecorded_loss();
+  /// The same for the retirement of each loss that the identity lists.
+  void retire_losses();
   /// Call it after DiskMetadata::set_identity().
   void load_identity();
   /// Starts writing them to the disk, unless they show that it is abandoned.
@@ -28,6 +32,8 @@ class LossRegistry {
   void record_peer_answer(const std::string& node_id, pb::Trust trust);
 
   [[nodiscard]] const AcceptedLosses& get_losses() const { return losses_; }
+  /// True while a disk can return with takes that no running store knows.
+  [[nodiscard]] bool has_unretired_loss() const;
   [[nodiscard]] bool is_disk_abandoned() const { return is_disk_abandoned_; }
   /// True once a verified peer or two peers have answered, which with this store is a quorum.
   [[nodiscard]] bool has_polled_peers() const { return has_polled_peers_; }

@@ -105,10 +105,6 @@ Future<Result<pb::TakeStateResponse>> ReadService::get_take_state(pb::TakeStateR
   pb::TakeStateResponse response;
   const uint32_t group_index = get_group_index(request.take().room_id());
   response.set_trust(replica_.trust.get_group_trust(group_index, Comparison::kStates));
-  const Scheduler& scheduler = replica_.environment.scheduler;
-  const Duration holding_duration = scheduler.now() - replica_.trust.get_holding_start(group_index);
-  response.set_holding_start_unix_ms(to_unix_ms(scheduler.get_wall_time() - holding_duration));
-  response.set_wall_time_unix_ms(to_unix_ms(scheduler.get_wall_time()));
   const auto read_record = [&](DiskReader& reader) {
     // Read first, so that a take which is sealed meanwhile is not missed by both reads.
     response.set_has_open_take(
@@ -121,6 +117,7 @@ Future<Result<pb::TakeStateResponse>> ReadService::get_take_state(pb::TakeStateR
   Status status = co_await replica_.run_read(read_record);
   if (status) status = replica_.check_epoch(request.take().room_id(), request.group_epoch());
   if (status) status = replica_.check_admitted(request.take().room_id());
+  response.set_is_room_registered(replica_.rooms.is_registered(request.take().room_id()));
   *response.mutable_process_numbers() = replica_.list_process_numbers(request.take().room_id());
   co_return make_response(status, std::move(response));
 }
@@ -146,6 +143,8 @@ Future<Result<pb::ListTakesResponse>> ReadService::list_finished_takes(
   if (status && !request.lists_open_takes())
     status = co_await change_feed_.confirm_removals(groups);
   if (status) status = replica_.disk.check_incarnation(incarnation);
+  response.set_is_room_registered(replica_.rooms.is_registered(request.room_id()));
+  response.set_has_unretired_loss(replica_.losses.has_unretired_loss());
   *response.mutable_process_numbers() = replica_.list_process_numbers(groups);
   for (const pb::PlacementGroup& group : replica_.placement.get_map()->groups()) {
     if (group.epoch() <= request.map_version()) continue;

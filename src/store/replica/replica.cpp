@@ -13,7 +13,8 @@ Replica::Replica(Environment environment, std::string node_id, ChunkStore& chunk
       processes(this->node_id, environment.random),
       placement(environment, [this] { trust.apply_map(); }),
       metadata(environment, disk, placement, processes),
-      trust(environment, this->node_id, disk, metadata, placement, processes, losses, options) {}
+      trust(environment, this->node_id, disk, metadata, placement, processes, losses, rooms,
+            options) {}
 
 void Replica::add_method_handler(const std::string& method, Transport::Handler handler) {
   environment.transport.set_method_handler(method, [this, handler](std::string request) {

@@ -73,6 +73,7 @@ class Replica {
   PlacementCache placement;
   DiskMetadata metadata;
   LossRegistry losses{metadata};
+  RoomRegistry rooms{disk};
   TrustMachine trust;
   PeerHealth peers;
 };

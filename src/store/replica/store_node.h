@@ -28,6 +28,8 @@ struct StoreOptions {
   bool accepts_data_loss = false;
   /// The operator wants the takes of a disk that was given up, and will repeat the later erasures.
   bool readmits_disk = false;
+  /// The operator declares that no disk which was away during an accepted loss will return.
+  bool retires_former_disks = false;
 
   [[nodiscard]] uint64_t get_low_space_bytes() const { return 4 * reserved_bytes; }
 };

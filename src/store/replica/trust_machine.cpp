@@ -12,7 +12,7 @@ constexpr int kMaxInitialIncarnations = 16;
 
 TrustMachine::TrustMachine(Environment environment, std::string node_id, ReplicaDisk& disk,
                            DiskMetadata& metadata, const PlacementCache& placement,
-                           ProcessRegistry& processes, LossRegistry& losses,
+                           ProcessRegistry& processes, LossRegistry& losses, RoomRegistry& rooms,
                            const StoreOptions& options)
     : scheduler_(environment.scheduler),
       random_(environment.random),
@@ -22,8 +22,10 @@ TrustMachine::TrustMachine(Environment environment, std::string node_id, Replica
       placement_(placement),
       processes_(processes),
       losses_(losses),
+      rooms_(rooms),
       accepts_data_loss_(options.accepts_data_loss),
-      readmits_disk_(options.readmits_disk) {
+      readmits_disk_(options.readmits_disk),
+      retires_former_disks_(options.retires_former_disks) {
   maintain_metadata();
 }
 
@@ -164,7 +166,7 @@ void TrustMachine::start_incarnation() {
   }
   disk_.start_incarnation();
   trust_ = TrustState();
-  if (metadata_.is_current()) accepts_data_loss_ = readmits_disk_ = false;
+  if (metadata_.is_current()) accepts_data_loss_ = readmits_disk_ = retires_former_disks_ = false;
   metadata_.invalidate_identity();
   apply_map();
   load_metadata();
@@ -192,11 +194,13 @@ void TrustMachine::apply_map() {
     const size_t set_count = own_index ? std::ranges::count(group.store_indexes(), *own_index) : 0;
     const bool is_current = own_index && std::ranges::count(get_replicas(group), *own_index) != 0;
     held_groups_[group_index] = set_count != 0;
-    if (!previous_groups[group_index]) join_times_[group_index] = scheduler_.now();
     has_seen_move_ |= set_count != 0 && has_earlier_replicas(group);
-    current_groups_[group_index] = is_current;
     joined_groups_[group_index] =
         std::cmp_less(set_count * kReplicaCount, group.store_indexes_size());
+    // The store can have missed the maps in which it left the group and returned.
+    if (!current_groups_[group_index] || joined_groups_[group_index])
+      rooms_.forget_group(group_index);
+    current_groups_[group_index] = is_current;
     unsynchronized_groups_[group_index] =
         is_current && has_earlier_replicas(group) &&
         !trust_.has_compared(group_index, group.epoch(), Comparison::kBlobs);
@@ -232,6 +236,7 @@ Future<Status> TrustMachine::load_metadata() {
     identity.set_is_empty(true);
   }
   identity.DiscardUnknownFields();
+  const bool is_from_earlier_release = has_identity && identity.process_numbers().empty();
   if (identity.node_id().empty()) identity.set_node_id(node_id_);
   auto& incarnations = *identity.mutable_initial_incarnations();
   if (incarnations.size() == kMaxInitialIncarnations) incarnations.erase(incarnations.begin());
@@ -248,6 +253,8 @@ Future<Status> TrustMachine::load_metadata() {
     losses_.accept_loss(random_(), node_id_);
     metadata_.get_identity().set_node_id(node_id_);
   }
+  if (is_from_earlier_release) losses_.assume_unrecorded_loss();
+  if (retires_former_disks_) losses_.retire_losses();
   if (readmits_disk_)
     log_warning("store {} readmits its disk: repeat the erasures since the loss", node_id_);
   losses_.load_identity();

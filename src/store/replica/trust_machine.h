@@ -1,6 +1,7 @@
 #pragma once
 
 #include "store/replica/loss_registry.h"
+#include "store/replica/room_registry.h"
 #include "store/replica/store_node.h"
 #include "store/replica/trust_state.h"
 
@@ -13,7 +14,7 @@ class TrustMachine {
  public:
   TrustMachine(Environment environment, std::string node_id, ReplicaDisk& disk,
                DiskMetadata& metadata, const PlacementCache& placement, ProcessRegistry& processes,
-               LossRegistry& losses, const StoreOptions& options);
+               LossRegistry& losses, RoomRegistry& rooms, const StoreOptions& options);
 
   void handle_disk_reset();
   /// Call it whenever the placement map has changed.
@@ -52,11 +53,6 @@ class TrustMachine {
   GroupSet get_uncounted_groups();
   /// Fails with kUnavailable if the room's group is one of those.
   Status check_counted(RoomId room_id);
-  /// Since then the store has held the group on its present disk. What it has from before is from
-  /// that disk or from other stores, and so can be from older disks.
-  [[nodiscard]] Time get_holding_start(uint32_t group_index) const {
-    return std::max(disk_.get_open_time(), join_times_[group_index]);
-  }
   /// True if one of the store's groups has had an earlier replica set since the disk was opened.
   [[nodiscard]] bool has_seen_move() const { return has_seen_move_; }
 
@@ -81,8 +77,10 @@ class TrustMachine {
   const PlacementCache& placement_;
   ProcessRegistry& processes_;
   LossRegistry& losses_;
+  RoomRegistry& rooms_;
   bool accepts_data_loss_;
   bool readmits_disk_;
+  bool retires_former_disks_;
 
   TrustState trust_;
   Time verification_time_;
@@ -92,8 +90,6 @@ class TrustMachine {
   bool has_seen_move_ = false;
   GroupSet current_groups_;
   GroupSet held_groups_;
-  /// When each group last entered held_groups_.
-  std::array<Time, kGroupCount> join_times_{};
   /// Current groups with an earlier replica set that lacks this store.
   GroupSet joined_groups_;
   GroupSet unsynchronized_groups_;

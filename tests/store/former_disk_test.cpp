@@ -1,0 +1,152 @@
+// A disk that was away during an accepted loss can return with takes that no erasure has found. So
+// erasures are incomplete until an operator retires such disks.
+
+#include "store/replica/take_table.h"
+#include "tests/store/store_cluster.h"
+
+namespace cuckoo::store {
+namespace {
+
+using DiskImages = std::vector<harness::SimulatedDisk::Image>;
+
+/// Also erases user-2.
+bool is_erasure_complete(StoreCluster& cluster) {
+  const Result<UserErasure> erasure = cluster.wait_for(cluster.get_client().erase_user("user-2"));
+  EXPECT_TRUE(erasure);
+  return erasure && !erasure->has_unretired_loss;
+}
+
+bool has_second_user(StoreCluster& cluster, TakeId take_id) {
+  return static_cast<bool>(cluster.wait_for(cluster.get_client().read_stem(take_id, 2, {})));
+}
+
+/// Stops the stores from `first_index` on.
+DiskImages remove_disks(StoreCluster& cluster, size_t first_index = 0) {
+  DiskImages images;
+  for (size_t index = first_index; index < cluster.stores.size(); ++index) {
+    cluster.kill_store(index);
+    images.push_back(cluster.stores[index].disk.copy_image());
+    cluster.stores[index].disk.wipe_contents();
+  }
+  return images;
+}
+
+void accept_loss(StoreCluster& cluster, size_t first_index = 0) {
+  cluster.options.accepts_data_loss = true;
+  for (size_t index = first_index; index < cluster.stores.size(); ++index)
+    cluster.start_store(index);
+  cluster.options.accepts_data_loss = false;
+  cluster.run_for(15s);
+}
+
+void start_on_disks(StoreCluster& cluster, const DiskImages& images) {
+  remove_disks(cluster);
+  for (size_t index = 0; index < images.size(); ++index) {
+    cluster.stores[index].disk.restore_image(images[index]);
+    cluster.start_store(index);
+  }
+  cluster.run_for(15s);
+}
+
+void retire_former_disks(StoreCluster& cluster) {
+  cluster.options.retires_former_disks = true;
+  cluster.start_store(0);
+  cluster.options.retires_former_disks = false;
+  cluster.run_for(10s);
+}
+
+/// Leaves only those fields of the identity that release 3f11dee7 has too.
+void downgrade_identity(harness::SimulatedDisk::Image& image) {
+  std::string& bytes = image.at(std::string(kIdentityKey)).bytes;
+  pb::DiskIdentity identity;
+  ASSERT_TRUE(identity.ParseFromString(bytes));
+  pb::DiskIdentity earlier_identity;
+  earlier_identity.set_disk_id(identity.disk_id());
+  earlier_identity.set_generation(identity.generation());
+  earlier_identity.set_node_id(identity.node_id());
+  bytes = earlier_identity.SerializeAsString();
+}
+
+TEST(FormerDisk, OfAReplicaThatWasDownDuringTheLossKeepsErasuresIncomplete) {
+  StoreCluster cluster(4);
+  ASSERT_TRUE(cluster.wait_until_settled());
+  const MapPointer map = cluster.get_map();
+  TakeId take_id = cluster.draw_take_id();
+  while (std::ranges::count(get_replicas(get_group(*map, take_id.room_id)),
+                            find_store(*map, "store-0")) == 0)
+    take_id = cluster.draw_take_id();
+  cluster.append_range(take_id, 0, 20);
+  ASSERT_TRUE(cluster.wait_until_saved());
+  cluster.wait_for(cluster.start_seal(make_description(take_id, 20)));
+  cluster.run_for(2s);
+  cluster.kill_store(0);
+  cluster.run_for(1min);
+  ASSERT_TRUE(cluster.wait_until_settled());
+  remove_disks(cluster, 1);
+  accept_loss(cluster, 1);
+  EXPECT_FALSE(is_erasure_complete(cluster));
+
+  cluster.start_store(0);
+  cluster.run_for(1min);
+  ASSERT_TRUE(has_second_user(cluster, take_id));
+  retire_former_disks(cluster);
+  EXPECT_TRUE(is_erasure_complete(cluster));
+  EXPECT_FALSE(has_second_user(cluster, take_id));
+}
+
+TEST(FormerDisk, OfEveryReplicaKeepsErasuresIncomplete) {
+  StoreCluster cluster;
+  const TakeId take_id = cluster.record_takes(1)[0];
+  cluster.run_for(2s);
+  const DiskImages images = remove_disks(cluster);
+  accept_loss(cluster);
+  EXPECT_FALSE(is_erasure_complete(cluster));
+
+  cluster.simulation.etcd.kill_all_members();
+  start_on_disks(cluster, images);
+  EXPECT_TRUE(has_second_user(cluster, take_id));
+}
+
+TEST(FormerDisk, ThatAnEarlierReleaseMayHaveGivenUpKeepsErasuresIncomplete) {
+  StoreCluster cluster;
+  const TakeId take_id = cluster.record_takes(1)[0];
+  cluster.run_for(2s);
+  DiskImages former_images = remove_disks(cluster);
+  accept_loss(cluster);
+  DiskImages images = remove_disks(cluster);
+  for (DiskImages* disks : {&former_images, &images})
+    std::ranges::for_each(*disks, downgrade_identity);
+  for (const StoreCluster::Store& store : cluster.stores) {
+    ASSERT_TRUE(cluster.simulation.etcd.get_key_space().commit(
+        {.deletes = {kStoreReportPrefix + store.id}}));
+  }
+  start_on_disks(cluster, images);
+  EXPECT_FALSE(is_erasure_complete(cluster));
+
+  cluster.kill_store(1);
+  cluster.stores[1].disk.restore_image(former_images[1]);
+  cluster.start_store(1);
+  cluster.run_for(1min);
+  ASSERT_TRUE(has_second_user(cluster, take_id));
+  retire_former_disks(cluster);
+  EXPECT_TRUE(is_erasure_complete(cluster));
+  EXPECT_FALSE(has_second_user(cluster, take_id));
+}
+
+TEST(FormerDisk, RetirementOutlastsRestartsAndCoversNoLaterLoss) {
+  StoreCluster cluster;
+  start_on_disks(cluster, remove_disks(cluster));
+  EXPECT_TRUE(is_erasure_complete(cluster));
+  for (int loss_count = 0; loss_count < 2; ++loss_count) {
+    remove_disks(cluster, 1);
+    accept_loss(cluster, 1);
+    start_on_disks(cluster, remove_disks(cluster));
+    EXPECT_FALSE(is_erasure_complete(cluster));
+    retire_former_disks(cluster);
+    start_on_disks(cluster, remove_disks(cluster));
+    EXPECT_TRUE(is_erasure_complete(cluster));
+  }
+}
+
+}  // namespace
+}  // namespace cuckoo::store
