@@ -6,38 +6,33 @@ a reproduction.
 """
 
 import collections
-import ctypes
-import ctypes.util
 import json
 import pickle
 import sys
 from pathlib import Path
 
 import numpy as np
-import xxhash
+
+from history import (
+    Verdicts,
+    decode_tones,
+    expand_ranges,
+    format_stamps,
+    group_by,
+    has_declared_hash,
+    load_phone_output,
+    read_records,
+)
 
 directory = Path(sys.argv[1])
 example_count = int((sys.argv[2:] or [3])[0])
-records = [json.loads(line) for line in (directory / "history.jsonl").read_text().split("\n")[:-1]]
-by_kind = collections.defaultdict(list)
-for record in records:
-    by_kind[record.get("op", record["k"])].append(record)
+records = read_records(directory / "history.jsonl")
+by_kind = group_by(records, lambda record: record.get("op", record["k"]))
 START = by_kind["start"][0]["t"]
 FINAL = by_kind["final_reads"][0]["t"]
 NEVER = float("inf")
-case_counts, violations = collections.Counter(), collections.defaultdict(list)
-
-
-def check(name, is_correct, *details, count=1):
-    case_counts[name] += count
-    if not is_correct:
-        violations[name].append(
-            " ".join(
-                f"{d - START:.2f}" if isinstance(d, float) and d > START - 9 else str(d)
-                for d in details
-            )
-        )
-    return is_correct
+verdicts = Verdicts(START)
+check, violations = verdicts.check, verdicts.violations
 
 
 def list_faults(start, end, margin_s=3, roles=""):
@@ -57,28 +52,6 @@ def list_phone_faults(user_id, start, end, margin_s=3):
         for fault in by_kind["phone_fault"]
         if fault["user"] == user_id and fault["t0"] < end and fault["t"] + margin_s > start
     ]
-
-
-def group_by(items, key):
-    groups = collections.defaultdict(list)
-    for item in items:
-        groups[item[key] if isinstance(key, str) else key(item)].append(item)
-    return groups
-
-
-def expand_ranges(ranges):
-    return {
-        (run["segment"], run["first_frame_index"] + index)
-        for run in ranges
-        for index in range(run["frame_count"])
-    }
-
-
-def format_stamps(stamps):
-    return {
-        segment: (min(i for _, i in group), max(i for _, i in group), len(group))
-        for segment, group in group_by(sorted(stamps), lambda stamp: stamp[0]).items()
-    }
 
 
 erase_starts = {
@@ -134,8 +107,12 @@ for call in (record for record in records if record["k"] == "http"):
         call["t0"], call["t"], 8, f"coordinator-{call['coordinator']}"
     ):
         check("C6 answer in 3 s", call["t"] - call["t0"] < 3.3, call["t0"], call["t"], faults)
+        needs_waiting_group = call["body"]["kind"] in ("set_muted", "remove", "leave") and any(
+            fault.startswith("wait:") for fault in list_faults(call["t0"], call["t"], 6)
+        )
         if (
-            not list_faults(call["t0"], call["t"], 5, "etcd")
+            not needs_waiting_group
+            and not list_faults(call["t0"], call["t"], 5, "etcd")
             and len(list_faults(call["t0"], call["t"], 0, "mixer")) < 2
             and not any(
                 fault.split("/")[0].count("mixer") > 1
@@ -907,7 +884,6 @@ for erasure in (call for call in by_kind["erase"] if call["status"] == 200):
         )
 
 # Phones
-BLOCK = np.dtype([("t", "<f8"), ("position", "<i8"), ("tones", "<u4"), ("is_muted", "<u4")])
 KINDS = dict(
     enumerate(
         "none play pause seek stop join leave remove close "
@@ -917,21 +893,8 @@ KINDS = dict(
 phones = by_kind["phone"]
 exit_codes = {record["name"]: record["code"] for record in by_kind["phone_exit"]}
 for phone in phones:
-    path = directory / "phones" / phone["name"]
-    has_log = path.with_suffix(".bin").exists()
-    log = group_by(
-        map(json.loads, path.with_suffix(".jsonl").read_text().split("\n")[:-1] if has_log else []),
-        "k",
-    )
-    data = path.with_suffix(".bin").read_bytes() if has_log else b""
-    phone.update(
-        log=log,
-        blocks=np.frombuffer(data[: len(data) // BLOCK.itemsize * BLOCK.itemsize], BLOCK),
-        last=(
-            log["status"] + log["upload"] or [dict(saved=0, abandoned=0, unsaved=0, t=phone["t"])]
-        )[-1],
-        end=next((event for event in log["event"] if event["type"] == 2), None),
-    )
+    load_phone_output(directory, phone)
+    log = phone["log"]
     if phone["is_upload"]:
         check(
             "K4 S1 upload finishes",
@@ -1061,32 +1024,6 @@ for key, events in group_by(
     )
 
 # Frames
-opus = ctypes.CDLL(ctypes.util.find_library("opus"))
-opus.opus_decoder_create.restype = ctypes.c_void_p
-TONES = (
-    np.exp(-2j * np.pi * np.outer(np.arange(960), 500 + 200 * np.arange(32)) / 48000)
-    * np.hanning(960)[:, None]
-    / 240
-)
-
-
-def decode_tones(payloads):
-    decoder = ctypes.c_void_p(opus.opus_decoder_create(48000, 1, None))
-    samples = np.zeros((len(payloads), 960), np.float32)
-    for index, payload in enumerate(payloads):
-        opus.opus_decode_float(
-            decoder,
-            payload,
-            len(payload),
-            ctypes.c_void_p(samples.ctypes.data + 3840 * index),
-            960,
-            0,
-        )
-    opus.opus_decoder_destroy(decoder)
-    amplitudes = np.abs(samples @ TONES)
-    return np.where(amplitudes.max(axis=1) > 0.04, amplitudes.argmax(axis=1), -1)
-
-
 user_phones = group_by(phones, "user")
 stored_counts = collections.Counter()
 for take_id, take in final_takes.items():
@@ -1152,11 +1089,21 @@ for take_id, take in final_takes.items():
     song_end = description["song"]["frame_count"] or NEVER
     played_in_song = {(segment, index) for segment, index in played if index < song_end}
     if description["song"]["frame_count"]:
+        # A seek that takes effect after the song's end keeps its tick, which dates its frames.
+        end_index = max(
+            [segment["left_frame_index"] for segment in segments]
+            + [index + 1 for stem in take["stems"] for _, index in expand_ranges(stem["ranges"])]
+            + [
+                a["start_frame_index"] + b["start_tick"] - a["start_tick"]
+                for a, b in zip(segments, segments[1:])
+                if a["take_number"] and not b["take_number"]
+            ]
+        )
         check(
             "C8 take stops at frame_count",
-            max(i for _, i in played) < description["song"]["frame_count"],
+            end_index <= song_end,
             take_id,
-            max(i for _, i in played),
+            end_index,
             description["song"]["frame_count"],
             segments[-2]["start_frame_index"],
             stops and list_faults(stops[0]["t"] - 1, stops[0]["t"]),
@@ -1283,16 +1230,7 @@ for take_id, take in final_takes.items():
             if participant["is_complete"]:
                 check(
                     "B2 B3 frames have the declared hash",
-                    (
-                        sum(
-                            xxhash.xxh3_64_intdigest(f[3], f[1] << 32 | f[2])
-                            for f in own
-                            if f[1:3] in declared
-                        )
-                        - sum(int(d["frame_hash_sum"], 16) for d in participant["declarations"])
-                    )
-                    % 2**64
-                    == 0,
+                    has_declared_hash(participant["declarations"], own),
                     *context,
                     count=len(declared),
                 )
@@ -1632,12 +1570,4 @@ print(
     f"{directory.name}: {len(room_events)} rooms, {len(final_takes)} takes, "
     f"{len(commands_by_sequence)} commands, {len(phones)} phones, {len(by_kind['fault'])} faults"
 )
-for name in sorted(violations):
-    if violations[name]:
-        print(f"VIOLATED {name}: {len(violations[name])} of {case_counts[name]}")
-        for text in violations[name][:example_count]:
-            print("    " + text[:600])
-(directory / "counts.json").write_text(
-    json.dumps({name: [count, len(violations[name])] for name, count in case_counts.items()})
-)
-sys.exit(any(violations.values()))
+sys.exit(verdicts.write_report(directory, example_count))

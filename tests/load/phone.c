@@ -72,16 +72,21 @@ static uint32_t detect_tones(const float* samples) {
 static void* run_sound_card(void* unused) {
   double start_time = get_time(), phase = 0;
   int64_t positions[2] = {-1, -1};
+  long first_voiced_index = 0;
   for (long index = 0; !has_ended; ++index) {
     double due_time = start_time + index * 0.01 / (1 + skew_ppm * 1e-6);
     struct timespec due = {(time_t)due_time, (long)(fmod(due_time, 1) * 1e9)};
     clock_nanosleep(CLOCK_MONOTONIC, TIMER_ABSTIME, &due, NULL);
-    if (get_time() - due_time > 0.1) continue; /* An overrun drops the block. */
+    if (get_time() - due_time > 0.1) {
+      /* An overrun drops the block. The next two have no played position to sing to. */
+      first_voiced_index = index + 3;
+      continue;
+    }
     float input[BLOCK_SAMPLES], output[BLOCK_SAMPLES];
     for (int i = 0; i < BLOCK_SAMPLES; ++i) {
       int tone = positions[0] < 0 ? index / 2 % 4 : (positions[0] + i) / 960 % 4;
       phase += 2 * M_PI * (500 + 800 * slot + 200 * tone) / 48000;
-      input[i] = 0.08f * sinf(phase);
+      input[i] = index < first_voiced_index ? 0 : 0.08f * sinf(phase);
     }
     phase = fmod(phase, 2 * M_PI);
     cuckoo_process_audio(client, input, output, BLOCK_SAMPLES);

@@ -4,11 +4,8 @@ Usage: run_load.py INSTALL_PREFIX OUTPUT_DIRECTORY [options], then check_history
 """
 
 import argparse
-import base64
 import contextlib
-import hashlib
 import os
-import pickle
 import random
 import shutil
 import signal
@@ -16,10 +13,10 @@ import subprocess
 import sys
 import threading
 import time
-import traceback
 
+from recorded_api import RecordedApi
 from support.polling import poll_until
-from testbed import Testbed
+from testbed import Testbed, start_thread
 
 parser = argparse.ArgumentParser(description=__doc__)
 parser.add_argument("prefix")
@@ -54,92 +51,16 @@ parser.add_argument(
 parser.add_argument(
     "--actions",
     default="kill,kill,pause,pause,isolate,cut,terminate",
-    help="also: wipe (a store), slow (etcd or stores)",
+    help="also: wipe (a store), slow (etcd or stores), wait (a store is down, a second restarts)",
 )
 options = parser.parse_args()
 random.seed(options.seed)
 testbed = Testbed(options.prefix, options.output_directory)
 firewall = testbed.sandbox.firewall
+api = RecordedApi(testbed)
+call_api, call_with_retries, list_pages = api.call_api, api.call_with_retries, api.list_pages
 load_ended, run_ended = threading.Event(), threading.Event()
 room_ids, take_ids, user_ids, phones, links, threads = [], [], [], [], [], []
-
-
-def start_thread(function, *arguments):
-    def run_logged():
-        try:
-            function(*arguments)
-        except Exception:
-            traceback.print_exc()
-
-    thread = threading.Thread(target=run_logged, daemon=True)
-    thread.start()
-    return thread
-
-
-def call_api(
-    operation,
-    method,
-    path,
-    body=None,
-    token=None,
-    headers=None,
-    coordinator=None,
-    timeout_s=6,
-    **fields,
-):
-    coordinator = random.randrange(len(testbed.api.urls)) if coordinator is None else coordinator
-    start_time = time.monotonic()
-    status, response_headers, response = testbed.send_request(
-        method, path, body, token, headers, coordinator, timeout_s
-    )
-    end_time, logged = time.monotonic(), response
-    if isinstance(response, bytes):
-        logged = {"size": len(response), "sha": hashlib.sha1(response).hexdigest()}
-    elif status == 200 and "frames" in response:
-        logged = {
-            "count": len(response["frames"]),
-            "members": sorted({frame["member_id"] for frame in response["frames"]}),
-            "sha": hashlib.sha1(repr(response["frames"]).encode()).hexdigest(),
-        }
-    testbed.record(
-        "http",
-        op=operation,
-        t0=start_time,
-        t=end_time,
-        path=path,
-        body=body,
-        headers=headers,
-        coordinator=coordinator,
-        status=status,
-        response=logged,
-        etag=response_headers.get("etag"),
-        retry_after=response_headers.get("retry-after"),
-        **fields,
-    )
-    return status, response
-
-
-def call_with_retries(*arguments, attempt_count=4, **fields):
-    for _ in range(attempt_count):
-        status, response = call_api(*arguments, **fields)
-        if status not in (-1, 0, 429, 503, 504):
-            break
-        time.sleep(0.25)
-    return status, response
-
-
-def list_pages(operation, path, key, limit, **fields):
-    start_time, items, token = time.monotonic(), [], None
-    for _ in range(200):
-        status, page = call_with_retries(
-            "page", "GET", f"{path}?limit={limit}" + (f"&page_token={token}" if token else "")
-        )
-        if status != 200:
-            return None
-        items += page.get(key, [])
-        if not (token := page.get("next_page_token")):
-            testbed.record(operation, t0=start_time, items=items, limit=limit, **fields)
-            return items
 
 
 class Room:
@@ -599,7 +520,7 @@ def run_faults():
                 name for name in testbed.list_nodes() if int(name.split("-")[1]) % 3 == index
             ]
         action = random.choice(options.actions.split(","))
-        if (action == "wipe" and role != "store") or (
+        if (action in ("wipe", "wait") and role != "store") or (
             action == "slow" and not roles <= {"etcd", "store"}
         ):
             action = "kill"
@@ -634,6 +555,13 @@ def run_faults():
             for tracer in tracers:
                 tracer.terminate()
                 tracer.wait()
+        elif action == "wait":
+            targets = random.sample(testbed.list_nodes("store"), 2)
+            testbed.stop_node(targets[0])
+            load_ended.wait(random.uniform(0, 3))
+            testbed.restart_node(targets[1], signal.SIGKILL)
+            load_ended.wait(duration_s + 5)
+            testbed.start_node(targets[0])
         elif action in ("kill", "terminate", "wipe"):
             for name in targets:
                 testbed.stop_node(name, signal.SIGTERM if action == "terminate" else signal.SIGKILL)
@@ -667,48 +595,6 @@ def run_faults():
             busy_roles.difference_update(roles)
 
 
-def read_final_take(take_id):
-    """Stores the frames of every revision."""
-    status, newest = call_with_retries(
-        "take", "GET", f"/v1/takes/{take_id}", take=take_id, revision=None, is_final=True
-    )
-    if status != 200 or newest["state"] != "finished":
-        return
-    revisions = {}
-    for revision in range(1, newest["revision"] + 1):
-        _, take = call_with_retries(
-            "take",
-            "GET",
-            f"/v1/takes/{take_id}?revision={revision}",
-            take=take_id,
-            revision=revision,
-        )
-        frames, token = [], None
-        for _ in range(500):
-            status, page = testbed.call_api(
-                "GET",
-                f"/v1/takes/{take_id}/frames?revision={revision}"
-                + (f"&page_token={token}" if token else ""),
-            )
-            if status != 200:
-                testbed.record(
-                    "final_read_error",
-                    take=take_id,
-                    revision=revision,
-                    status=status,
-                    response=page,
-                )
-                break
-            frames += [
-                (f["member_id"], f["segment"], f["frame_index"], base64.b64decode(f["payload"]))
-                for f in page["frames"]
-            ]
-            if not (token := page.get("next_page_token")):
-                revisions[revision] = (take, frames)
-                break
-    (testbed.output_directory / f"take-{take_id}.pickle").write_bytes(pickle.dumps(revisions))
-
-
 def run_load():
     if options.racks:
         for role in ("mixer", "store", "coordinator"):
@@ -740,16 +626,7 @@ def run_load():
     poll_until(lambda: not any(thread.is_alive() for thread in threads), 70)
     testbed.record("load_end")
     poll_until(lambda: not any(phone.is_running() for phone in phones), 40)
-    for phone in phones:
-        testbed.record("phone_exit", name=phone.name, code=phone.process.poll())
-        phone.process.kill()
-    devices = {phone.device: phone.user_id for phone in phones}
-    uploads = [
-        testbed.start_phone(user_id, "-", device=device)
-        for device, user_id in devices.items()
-        if any(path.is_file() for path in (testbed.spool_directory / device).rglob("*"))
-    ]
-    poll_until(lambda: not any(phone.is_running() for phone in uploads), 25)
+    testbed.upload_spools(phones)
     testbed.record("uploads_end")
     time.sleep(10)
     poll_until(lambda: testbed.call_api("GET", "/v1/rooms")[1] == {"rooms": []}, 22, 1)
@@ -772,27 +649,14 @@ def run_load():
     )
     testbed.stop_node(lost_store)
     for take_id in list(take_ids):
-        read_final_take(take_id)
+        api.read_final_take(take_id)
     for user_id in user_ids:
         list_pages("user_takes", f"/v1/users/{user_id}/takes", "takes", 100, user=user_id)
     list_pages("rooms", "/v1/rooms", "rooms", 100, is_final=True)
     call_api("status", "GET", "/v1/status", is_final=True)
     for coordinator in range(options.coordinators):
         read_feed(f"final{coordinator}", cursor, coordinator, True)
-    for path in testbed.sandbox.directory.glob("store-*/**/*"):
-        with contextlib.suppress(OSError):
-            content = path.read_bytes()
-            found = [
-                user_id
-                for user_id in user_ids
-                if bytes([len(user_id)]) + user_id.encode() in content
-            ]
-            testbed.record(
-                "disk_scan", path=str(path.relative_to(testbed.sandbox.directory)), users=found
-            )
-    for node_id, process in list(testbed.nodes.items()):
-        if process.poll() is not None:
-            testbed.record("node_exit", node=node_id, code=process.returncode)
+    testbed.record_final_state(user_ids)
     testbed.record = (
         lambda *_, **__: None
     )  # Requests that the shutdown interrupts are not part of the record.

@@ -9,13 +9,27 @@ import signal
 import subprocess
 import threading
 import time
+import traceback
 from pathlib import Path
 
 from support.cluster import Cluster
+from support.polling import poll_until
 from support.sandbox import Sandbox
 
 NODE_PREFIX = b"/cuckoo/v2/nodes/"
 CONNECTION_REFUSED = -1
+
+
+def start_thread(function, *arguments):
+    def run_logged():
+        try:
+            function(*arguments)
+        except Exception:
+            traceback.print_exc()
+
+    thread = threading.Thread(target=run_logged, daemon=True)
+    thread.start()
+    return thread
 
 
 class Phone:
@@ -102,6 +116,30 @@ class Testbed(Cluster):
         self.record("phone", name=name, user=user_id, slot=slot, device=device,
                     is_upload=ticket == "-", **fields)
         return Phone(process, name, user_id, device, ticket, output_prefix)
+
+    def upload_spools(self, phones):
+        """Kills the phones that still run, and uploads what each device has left."""
+        for phone in phones:
+            self.record("phone_exit", name=phone.name, code=phone.process.poll())
+            phone.process.kill()
+        uploads = [
+            self.start_phone(user_id, "-", device=device)
+            for device, user_id in {phone.device: phone.user_id for phone in phones}.items()
+            if any(path.is_file() for path in (self.spool_directory / device).rglob("*"))]
+        poll_until(lambda: not any(phone.is_running() for phone in uploads), 25)
+
+    def record_final_state(self, user_ids):
+        """Records the user ids in the stores' files, and the nodes that have exited."""
+        for path in self.sandbox.directory.glob("store-*/**/*"):
+            with contextlib.suppress(OSError):
+                content = path.read_bytes()
+                found = [user_id for user_id in user_ids
+                         if bytes([len(user_id)]) + user_id.encode() in content]
+                self.record(
+                    "disk_scan", path=str(path.relative_to(self.sandbox.directory)), users=found)
+        for node_id, process in list(self.nodes.items()):
+            if process.poll() is not None:
+                self.record("node_exit", node=node_id, code=process.returncode)
 
     def list_registered_coordinators(self):
         """In order of registration: the first three index, and the last of seven relays commits."""
