@@ -4,6 +4,9 @@ import base64
 import shutil
 import signal
 
+import pytest
+
+from support.api import FRAME_RATE, UploadingSinger, count_frames, make_payloads
 from support.cluster import CLIENT_PORT, NODE_PORT, get_url
 from support.polling import wait_until
 
@@ -112,3 +115,36 @@ def test_maintenance_and_restarts_of_etcd_are_not_taken_for_a_restore(new_cluste
     wait_until(lambda: count_unverified_history_events(cluster, cursor) > earlier_count,
                "the event history_unverified")
     assert room.send_command("close")["sequence"] > 0
+
+
+@pytest.mark.parametrize(
+    "down_count", [2, pytest.param(3, marks=pytest.mark.known_issue("LOSS-136"))])
+def test_take_that_began_without_a_store_quorum_outlasts_its_mixers_and_etcd(
+        cluster, room, down_count):
+    singer = UploadingSinger(room, "ann")
+    store_ids = cluster.list_nodes("store")
+    for node_id in store_ids[:down_count]:
+        cluster.stop_node(node_id)
+
+    def list_refusal_reasons():
+        nodes = cluster.api.call("GET", "/v1/status")["nodes"]
+        return [node.get("load", {}).get("refusal_reason", "") for node in nodes]
+
+    wait_until(lambda: list_refusal_reasons().count("too few stores accept writes") == 3,
+               "every mixer to notice the outage")
+    room.start_take()
+    room.wait_for_position(2 * FRAME_RATE)
+    node_ids = stop_nodes(cluster, "mixer", "etcd")
+    shutil.rmtree(cluster.get_data_directory("etcd-0"))
+    start_nodes(cluster, node_ids + store_ids[:down_count])
+    cluster.sandbox.check_command(
+        "cuckoo", "cluster", "recover", "--config", cluster.get_config_path("coordinator-0"),
+        "--stores", ",".join(store_ids))
+
+    def get_final_status():
+        status = cluster.api.send_request("GET", f"/v1/takes/{room.take_id}").status
+        return status in (200, 404) and status
+
+    assert wait_until(get_final_status, "the take's seal", interval_s=0.5) == 200
+    singer.upload_payloads(make_payloads(2 * FRAME_RATE))
+    wait_until(lambda: count_frames(room.wait_for_take()) == 2 * FRAME_RATE, "the revision")

@@ -75,6 +75,8 @@ class ChunkingTakeWriter final : public TakeWriter {
       const auto saved_flag = std::make_shared<bool>(false);
       saved_flags.push_back(saved_flag);
       replicator_.add_chunk(chunk, {}, saved_flag);
+      // Members keep their frames, but can upload them only to a take that some server knows.
+      replicator_.send_without_quorum(chunk);
     }
     // The stores hear of a take, segment or singer no later than the room's members.
     if (!chunks.empty() && description.stop_sequence() == 0) replicator_.send_batches();
