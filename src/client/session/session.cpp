@@ -58,7 +58,11 @@ class RoomSession final : public Session, public std::enable_shared_from_this<Ro
     const bool is_valid = !frame.payload.empty() && frame.payload.size() <= kMaxPayloadBytes &&
                           frame.stamp.segment != 0;
     if (!may_sing || !is_valid || !recorder_.accepts_stamp(frame.stamp)) return false;
-    if (capture_gate_.is_past_song_end(frame.stamp)) {
+    const bool is_past_song_end = capture_gate_.is_past_song_end(frame.stamp);
+    // A session outlasts its room only to save frames, which talk would delay on a slow uplink.
+    if (get_room_state().is_closed() && (is_past_song_end || !frame.stamp.is_recorded()))
+      return false;
+    if (is_past_song_end) {
       const ByteSpan payload =
           frame.reduced_payload.empty() ? frame.payload : frame.reduced_payload;
       media_.send_frame(scheduler_.now(), {frame.tick, frame.stamp, {}, payload});
