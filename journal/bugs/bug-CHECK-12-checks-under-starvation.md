@@ -27,6 +27,21 @@ concealed them. The primary's mix of that tick had them all.
 **Wrong guesses.** That the harness misjudged arrival times, or that a socket dropped packets. The probe on that core saw 48 ms of stalls in the whole run.
 
 **`seek_position` did not recur.** By reading the code, a successor must keep a position to which it consented, and announces it only when its claim commits.
-A starved control thread makes that late, which members see as `CUCKOO_EVENT_LATE_COMMAND`. That explanation is not tested.
+A starved control thread makes that late, which members see as `CUCKOO_EVENT_LATE_COMMAND`. That explanation was not tested, and the run below has another.
 
-No test reproduces what is left, so it is reported with the results of the runs, and has no row in the known issues.
+## Reproduced, with every violation classified
+
+Measured once, at d9124fa9 on 12 busy cores: `reference.toml` with 2 mixers, a seat limit of 3,000, 420 rooms that arrive within 2 s, and the busiest mixer killed from 20 to 28 s (seed 440202).
+All 3,772,341 frames were saved and read back. `exactly_once` (6,037,926 cases), `monotonic` and `alignment` (44,205) passed. The coordinators placed a room again 362 times, because its starved mixer did not answer.
+
+| Violations | Rooms | What they are |
+|---|---|---|
+| 6 of `seek_position`: announced 1.9 to 17 s late | 4, all placed again | The starved primary committed the command and never announced it. Its successor must keep the position. This is the documented case of a room that loses all its mixers between a commit and its announcement |
+| 6,608 of `seek_position`: a mix of the old segment | Those 4, and 3 others that were placed again | The former primary mixed on. In the 4, members had not been told either. In the other 3, it did so for about 0.1 s after a stop. No member captured or played a wrong stamp, and no two were told different positions |
+| 4 of `seek_position`: announced 0.3 to 0.5 s late | 2, both placed again | False. The one examined came 562 ms ahead. The room's clock stepped forward 40 s later ([MISS-135](bug-MISS-135-clock-steps-at-a-recovery.md)), and the checker's map of room time limits drift across that step |
+| 14,158 of `mix_complete` | The two with the most were placed again | Their clocks had stepped back by 0.46 and 0.57 s, so frames probably arrived too early, as above. Not examined further |
+| 145,989 of `all_saved` | | A first revision lacked a connected member's frames. A later revision had each |
+
+**Wrong guesses** about the step forward: a step of the host's wall clock, and a preemption between two readings of the clock.
+
+No test reproduces an overload, so it is reported with the results of the runs, and has no row in the known issues.

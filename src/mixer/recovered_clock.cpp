@@ -50,6 +50,12 @@ std::optional<RoomTime> confirm_member_time(const pb::RecoverRoomRequest& reques
 
 }  // namespace
 
+void advance_request_clocks(pb::RecoverRoomRequest& request, Duration wait) {
+  if (request.room_time_ns() > 0) request.set_room_time_ns(request.room_time_ns() + wait.count());
+  if (request.coordinator_unix_ms() != 0)
+    request.set_coordinator_unix_ms(request.coordinator_unix_ms() + wait / 1ms);
+}
+
 Result<RecoveredClock> recover_room_clock(pb::RoomRecord& record,
                                           const pb::RecoverRoomRequest& request, WallTime now) {
   const RoomTime min_time = get_min_room_time(record);

@@ -14,6 +14,9 @@ struct RecoveredClock {
   bool interrupts_song = false;
 };
 
+/// Adds the time that `request` has waited to the clock readings that it has.
+void advance_request_clocks(pb::RecoverRoomRequest& request, Duration wait);
+
 /// Continues the member's clock in `request`, if a wall clock confirms it. Without one, the clock
 /// skips the longest song, so that no later event is dated before a frame that has been captured.
 /// Fails with kInvalidArgument if that would skip a playing song without a `clock_fallback`.

@@ -127,6 +127,7 @@ Future<Result<pb::RoomState>> RoomTable::recover_room(pb::RecoverRoomRequest req
     co_return Error{ErrorCode::kNoCapacity, get_refusal_reason()};
   if (context_.directory.get_lease_age() < kMinLeaseAgeForRecovery)
     co_return Error{ErrorCode::kNoCapacity, "the mixer has only just registered"};
+  const Time arrival_time = context_.environment.scheduler.now();
   const auto entry =
       co_await context_.environment.key_value_store.get(cluster::get_room_key(request.room_id()));
   if (!entry) co_return entry.error();
@@ -139,6 +140,7 @@ Future<Result<pb::RoomState>> RoomTable::recover_room(pb::RecoverRoomRequest req
     co_return Error{ErrorCode::kConflict, "the room has a new primary already"};
   const pb::RoomState& state = record.state();
 
+  advance_request_clocks(request, context_.environment.scheduler.now() - arrival_time);
   const Result<RecoveredClock> clock =
       recover_room_clock(record, request, context_.environment.scheduler.get_wall_time());
   if (!clock) co_return clock.error();
