@@ -5,6 +5,7 @@ Then run check_outage.py OUTPUT_DIRECTORY.
 """
 
 import argparse
+import concurrent.futures
 import contextlib
 import os
 import random
@@ -250,8 +251,8 @@ class Run:
         testbed.record("start", options=vars(options))
         cursor = testbed.api.call("GET", "/v1/events")["cursor"]
         rooms = [Room(self, f"r{index}") for index in range(options.rooms)]
-        for thread in [start_thread(room.record_first_take) for room in rooms]:
-            thread.join()
+        with concurrent.futures.ThreadPoolExecutor(len(rooms)) as pool:
+            list(pool.map(Room.record_first_take, rooms))
         if "two-mixers" in self.outages:
             self.fill_cluster()
         self.threads += [start_thread(room.sing_second_take) for room in rooms]
