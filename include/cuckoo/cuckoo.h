@@ -164,7 +164,8 @@ typedef enum CuckooEventType {
   CUCKOO_EVENT_LATE_COMMAND,
   /* The spool cannot write the current take, so a kill would lose its unsaved frames. It comes at
    * most once per take, at its start or when writes begin to fail, and sets the error message. The
-   * session goes on. */
+   * session goes on. With the result CUCKOO_NOT_FOUND, the servers do not find a take instead: its
+   * frames are kept and their upload is repeated, so CUCKOO_EVENT_ENDED may not follow. */
   CUCKOO_EVENT_SPOOL_ERROR,
   /* Follows the CUCKOO_EVENT_COMMAND with this `sequence` if the room has lost its clock. That
    * mute, unmute, removal or leave does not apply to what `user_id` may still be singing offline,

@@ -1,4 +1,4 @@
-# LOSS-136: a take that no store knows is lost with its mixers and etcd (narrowed)
+# LOSS-136: a take that no store knows is lost with its mixers and etcd (fixed, but for a limit)
 
 **Found by.** `run_outage.py group-waits all-mixers etcd-lost`, seed 440307, in 1 of 16 takes.
 
@@ -12,6 +12,13 @@
 | Let an upload create the take | Rejected: nothing could check the singer's windows or the song |
 | Also send a description once to the replicas that answer | Kept. It still counts as unsaved. One copy is enough, because a restarted store copies its peers' unsealed chunks, and any replica seals an orphaned take |
 
-**What remains.** No replica answers from the take's start until its mixers and etcd's data are lost.
+**The limit.** No replica answers from the take's start until its mixers and etcd's data are lost. No server then has any byte of the take. Only the phones have, and they cannot replace it:
 
-**Tests.** `test_take_that_began_without_a_store_quorum_outlasts_its_mixers_and_etcd`, with two stores down, and as an expected failure with three.
+- A phone has the signed announcement of the play, which would prove the take's start. It cannot prove that no stop, close or seek followed, and clients may lie.
+  A mute or removal in the take needs two stores, so none was confirmed. But a mute from before the play is in no announcement of the take, and was only in the lost record.
+- No node can tell lost mixers from frozen or partitioned ones, which seal the take with its true description when they return. So the answer is 404, which clients retry, and not 403, on which they drop frames.
+- The play was acknowledged by etcd alone. Waiting for a store would stop the singing while stores are down.
+
+No frame of such a take was acknowledged. The app is now told at its first upload, by `CUCKOO_EVENT_SPOOL_ERROR` with `CUCKOO_NOT_FOUND` and the cause, and keeps the frames. Before, its session only failed to end.
+
+**Tests.** `test_take_that_began_with_one_store_outlasts_its_mixers_and_etcd`, `test_app_is_told_of_a_take_that_no_server_knows_and_keeps_its_frames`.

@@ -4,9 +4,7 @@ import base64
 import shutil
 import signal
 
-import pytest
-
-from support.api import FRAME_RATE, UploadingSinger, count_frames, make_payloads
+from support.api import FRAME_RATE, count_frames
 from support.cluster import CLIENT_PORT, NODE_PORT, get_url
 from support.polling import wait_until
 
@@ -117,11 +115,8 @@ def test_maintenance_and_restarts_of_etcd_are_not_taken_for_a_restore(new_cluste
     assert room.send_command("close")["sequence"] > 0
 
 
-@pytest.mark.parametrize(
-    "down_count", [2, pytest.param(3, marks=pytest.mark.known_issue("LOSS-136"))])
-def test_take_that_began_without_a_store_quorum_outlasts_its_mixers_and_etcd(
-        cluster, room, down_count):
-    singer = UploadingSinger(room, "ann")
+def lose_take_that_began_without_stores(cluster, room, app, down_count):
+    """Stops down_count stores and starts a take. Then loses the mixers and etcd, and recovers."""
     store_ids = cluster.list_nodes("store")
     for node_id in store_ids[:down_count]:
         cluster.stop_node(node_id)
@@ -133,7 +128,7 @@ def test_take_that_began_without_a_store_quorum_outlasts_its_mixers_and_etcd(
     wait_until(lambda: list_refusal_reasons().count("too few stores accept writes") == 3,
                "every mixer to notice the outage")
     room.start_take()
-    room.wait_for_position(2 * FRAME_RATE)
+    app.wait_for_frames("unsaved", 2 * FRAME_RATE)
     node_ids = stop_nodes(cluster, "mixer", "etcd")
     shutil.rmtree(cluster.get_data_directory("etcd-0"))
     start_nodes(cluster, node_ids + store_ids[:down_count])
@@ -141,10 +136,27 @@ def test_take_that_began_without_a_store_quorum_outlasts_its_mixers_and_etcd(
         "cuckoo", "cluster", "recover", "--config", cluster.get_config_path("coordinator-0"),
         "--stores", ",".join(store_ids))
 
-    def get_final_status():
-        status = cluster.api.send_request("GET", f"/v1/takes/{room.take_id}").status
-        return status in (200, 404) and status
 
-    assert wait_until(get_final_status, "the take's seal", interval_s=0.5) == 200
-    singer.upload_payloads(make_payloads(2 * FRAME_RATE))
-    wait_until(lambda: count_frames(room.wait_for_take()) == 2 * FRAME_RATE, "the revision")
+def test_take_that_began_with_one_store_outlasts_its_mixers_and_etcd(cluster, room, device):
+    app = device.join_room(room)
+    lose_take_that_began_without_stores(cluster, room, app, down_count=2)
+    assert cluster.api.get_final_response("GET", f"/v1/takes/{room.take_id}").status == 200
+    status = app.leave_room()
+    assert status["result"] == "OK" and status["saved_frame_count"] >= 2 * FRAME_RATE
+    wait_until(lambda: count_frames(room.wait_for_take()) == status["saved_frame_count"],
+               "a revision with every frame")
+
+
+def test_app_is_told_of_a_take_that_no_server_knows_and_keeps_its_frames(cluster, room, device):
+    app = device.join_room(room)
+    lose_take_that_began_without_stores(cluster, room, app, down_count=3)
+    cause = f"no store knows take {room.take_id}"
+    wait_until(lambda: app.get_status() and cause in app.process.log_path.read_text(),
+               "an event with the cause")
+    frame_count = app.get_status()["unsaved_frame_count"]
+    assert frame_count >= 2 * FRAME_RATE
+    app.send_request("destroy")
+    outcome = app.upload_spool(timeout_ms=5000)
+    assert (outcome["result"], outcome["unsaved_frame_count"]) == ("UNAVAILABLE", frame_count)
+    assert outcome["abandoned_frame_count"] == 0
+    assert app.process.log_path.read_text().count(cause) == 2

@@ -16,7 +16,8 @@ class FrameObserver {
   virtual void on_frame_abandoned(Stamp /*stamp*/) {}
   /// The servers have saved the declaration of what the run captured for this take.
   virtual void on_take_declared(uint32_t /*take_number*/) {}
-  /// The spool cannot write a take's frames, so a kill would lose them. At most once per take.
+  /// The spool cannot write a take's frames, so a kill would lose them; or, with kNotFound, the
+  /// servers do not find the take. Each at most once per take.
   virtual void on_spool_error(const Error& /*error*/) {}
 };
 

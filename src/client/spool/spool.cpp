@@ -333,6 +333,7 @@ class UploadingSpool final : public Spool, public std::enable_shared_from_this<U
     if (is_final(*entry.take, request, response.error().code))
       return entry.take->abandon_upload(request, response.error().message);
     upload_status_ = response.error();
+    if (response.has_error(ErrorCode::kNotFound)) entry.take->report_not_found(response.error());
     // A slow link may not carry the whole request before its timeout.
     if (response.has_error(ErrorCode::kUnknownOutcome))
       upload_frame_count_ = std::max(upload_frame_count_ / 2, kMinUploadFrames);

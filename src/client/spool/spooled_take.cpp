@@ -94,6 +94,15 @@ void SpooledTake::check_durability() {
            format_take_id(get_id()), status.error().message)});
 }
 
+void SpooledTake::report_not_found(const Error& error) {
+  if (observer_ == nullptr || get_unsaved_count() == 0 ||
+      std::exchange(has_reported_not_found_, true))
+    return;
+  observer_->on_spool_error(
+      {error.code, fmt::format("{} frames cannot be saved, and are kept on the device: {}",
+                               get_unsaved_count(), error.message)});
+}
+
 void SpooledTake::set_observer(FrameObserver* observer) {
   observer_ = observer;
   for (const auto& take : missed_takes_) take->observer_ = observer;

@@ -74,6 +74,8 @@ class SpooledTake {
   void finish_upload(const pb::UploadRequest& request, const pb::UploadResponse& response);
   /// Gives up everything that `request` had, because the servers will never accept it.
   void abandon_upload(const pb::UploadRequest& request, std::string_view cause);
+  /// Tells the observer, once, that the servers do not find the take. The frames are kept.
+  void report_not_found(const Error& error);
 
   /// Does nothing if the log is up to date. Removes the log of a finished take.
   void write_checkpoint(WallTime now);
@@ -109,6 +111,7 @@ class SpooledTake {
   bool is_recovered_ = false;
   bool is_awaiting_seat_loss_ = false;
   bool has_reported_spool_error_ = false;
+  bool has_reported_not_found_ = false;
   pb::SpoolCheckpoint checkpoint_;
   std::shared_ptr<TakeLog> log_;
   std::vector<std::shared_ptr<SpooledTake>> missed_takes_;

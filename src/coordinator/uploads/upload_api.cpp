@@ -259,7 +259,12 @@ Future<Result<api::Take>> UploadApi::read_take(TakeId take_id, RangeListing list
   if (!take.has_error(ErrorCode::kNotFound)) co_return std::move(take);
   const Result<bool> is_deleted = co_await store_.is_take_deleted(take_id);
   if (!is_deleted) co_return is_deleted.error();
-  co_return *is_deleted ? make_deleted_take_error(take_id) : take.error();
+  if (*is_deleted) co_return make_deleted_take_error(take_id);
+  // Not a denial: a mixer that is frozen or cut off can still have the take, and seal it.
+  co_return Error{ErrorCode::kNotFound,
+                  fmt::format("no store knows take {}, and etcd does not list it; if it was "
+                              "recorded, it is lost unless one of its mixers returns",
+                              format_take_id(take_id))};
 }
 
 }  // namespace cuckoo::coordinator
