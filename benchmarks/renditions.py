@@ -131,7 +131,7 @@ class Benchmark:
         with self.open_url(path, {"Range": f"bytes={byte_range}"}, None, coordinator) as reply:
             reply.read(65536)
             duration_ms = 1000 * (time.monotonic() - start)
-            entry = reply.headers["ETag"].strip('"') + ".entry"
+            entry = reply.headers["ETag"].strip('"') + "*.entry"
         wait_until(lambda: any((self.directory / "cluster/objects/renditions").rglob(entry)))
         return duration_ms
 
