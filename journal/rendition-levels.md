@@ -15,6 +15,7 @@ The same sample read every part of an archived take whole, so a cold 40-minute t
 | **The sample mixes the ends, and a scan of all frames the middle** | Chosen |
 
 The first and last 20 s keep the sample's plan, and a crossfade of 5 s leads to the other. The end is included because a player reads it to learn the duration of an Ogg file.
+Chromium started all five formats from a server that withheld all but the first and the last 15 s.
 The bytes still depend only on the take and the mix, so chunks stay independent. The scan is one long task, which the background rendering starts at its fourth chunk.
 The sample shrank from 48 cells to 32, plus four at each end.
 
@@ -60,6 +61,14 @@ Only clipping or a higher peak could raise them. A stem of quiet noise is not ra
 A read of up to 1,600 frames gets only its blocks, and checks an XXH3 of each. Longer reads are sequential, and still get and cache the whole part, as does a read whose index is missing or corrupt.
 A sample of four singers is now about 170 GETs of 50 KB instead of 32 of 2.4 MB, beside a LIST for each read, four at a time (computed).
 That suits a directory or a nearby server. At 20 ms a request it would take about 1.5 s (extrapolated), so S3 itself would miss 300 ms with either design.
+
+The plan of a cold, archived take of four singers and 40 minutes, in three alternating runs with the smaller sample and the ranged reads together (measured).
+The machine had a load average of 110 and about 50% steal time, and the workers ran at normal priority, so only the bytes and the ratios carry over.
+
+| | MB read | Coordinator's CPU, s | Time, s |
+|---|---|---|---|
+| Before | 77.6 | 0.70, 0.81, 0.86 | 0.99, 1.43, 1.30 |
+| After | 7.6 | 0.39, 0.45, 0.54 | 0.40, 0.73, 0.82 |
 
 ## Ranges of a cold FLAC
 
