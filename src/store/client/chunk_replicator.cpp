@@ -73,14 +73,15 @@ void ChunkReplicator::add_chunk(pb::Chunk chunk, const ChunkReceipts& receipts,
 }
 
 void ChunkReplicator::send_without_quorum(const pb::Chunk& chunk) {
-  if (!map_ || is_writable(chunk.room_id())) return;
-  const pb::PlacementGroup& group = get_group(*map_, chunk.room_id());
+  if (!get_map() || health_.is_writable(chunk.room_id())) return;
+  const pb::PlacementGroup& group = get_group(*get_map(), chunk.room_id());
   pb::AppendRequest request;
   *request.add_chunks() = chunk;
   request.add_group_epochs(group.epoch());
   for (const StoreIndex index : get_replicas(group)) {
-    if (environment_.scheduler.now() >= links_[index]->accepting_until) continue;
-    environment_.transport.call_method(links_[index]->address, request.GetTypeName(),
+    const StoreHealth& store = *links_[index]->store;
+    if (environment_.scheduler.now() >= store.accepting_until) continue;
+    environment_.transport.call_method(store.address, request.GetTypeName(),
                                        request.SerializeAsString(), kAppendTimeout);
   }
 }
