@@ -34,12 +34,15 @@ Three more runs could not create a room in two minutes, because reads of etcd to
 
 **Not checked here:** B1, B5, B8, B12 to B14 and L2 to L8, which need the harness's packet times; disk faults other than a wipe; retention; credentials and rate limits; a full cluster's audio load.
 
+**After the fixes,** two more batches ran at 44 and 61% steal time. In the first, of six clusters, three could not set up their rooms. The second had one random run and four with outages.
+Neither flagged a lost frame, a broken order, or a mute or erasure that failed. They flagged times, early refusals, one refused room that closed late, and the first two kinds below. All 140 such frames of the second's outage runs were at a jump.
+
 ## The other flags
 
 | Flag | What it was |
 |---|---|
 | 41 stems with 4 to 14 frames of a neighbouring position's tone, all at a load average of 200 or more | All 325 such frames of three runs were at a jump of that phone's own position, after missed callbacks. Silencing the phone after an overrun left some, mostly next to a hole |
-| Two phones had a tone in their own band, in 11 and 17 blocks of 10 ms | Not traced. They were starved, and had singers in both neighbouring bands. The harness found no own voice in two overloads |
+| Two phones had a tone in their own band, in 11 and 17 blocks of 10 ms | Probably distortion. In four records, such tones last at most 70 ms, and a band in which nobody sings has about half as many. The harness found no own voice in two overloads |
 | 41 frames abandoned after a backend's `leave` | Sung after it, in the same starved run. Not traced further |
 | A refused room closed after 63 s; a room stayed open | The same load. Only a duplicate request had returned the second, so the recorder never closed it |
 | A take past its song's end | The checker's error: a late seek keeps its tick ([MISS-88](bugs/bug-MISS-88-timeline-passes-song-end.md)). It now judges the stored frames instead |
