@@ -17,6 +17,9 @@ the comparisons with a store's start, with the expiry record and with a room's c
 is older than two restarts. After one restart, a read whose first quorum has that store asks the bucket and all three replicas at once.
 A first version asked the replicas first, which would have delayed each read by 500 ms while a second store is down.
 
+The harness's `all_saved` counts that wait as a late finish. With two stores restarted 6 s apart in an outage of 60 s, takes seemed to finish after up to 60 s, and before the fix in time (simulated).
+With all three restarted, the check fails both before and after the fix. `seeds --archive` can draw either; seeds 96100001 to 96100032 passed.
+
 | Rejected option | Against |
 |---|---|
 | Always consult the bucket after an accepted loss | A rollback needs no `accept-data-loss`, and one old disk suffices after an expiry |
@@ -33,3 +36,5 @@ That changes the room's record and the take's state, and must survive a restore 
 (simulated), but only while the bucket answers within 1 s.
 
 **Tests.** `RollbackWithSlowClocks.*`, `RoomRegistration.*` and `models/room_registration.pml` (2,080 states; all six planted faults are found).
+Seven of those cases were also run on the earlier code, and fail there. Seeds 96000001 to 96000060 of `SlowArchiveFaults`, and to 96000200 of `SlowRandomFaults.LoseNoSavedFrame`, passed.
+Two outage tests had killed a second store to put the restarted one into the quorum; they now stall it for 100 ms, because that case waits.
