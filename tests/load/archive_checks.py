@@ -202,12 +202,16 @@ def check_etag(history):
     """One ETag is one string of bytes, on every coordinator and in every range."""
     first_values = {}
     for call in (call for call in history.calls if call.block_hashes):
-        match = re.fullmatch(r"bytes (\d+)-\d+/(\d+)", call.range or "")
+        match = re.fullmatch(r"bytes (\d+)-\d+/(\d+|\*)", call.range or "")
         first_index = int(match[1]) // BLOCK_BYTES if match else 0
-        block_count = math.ceil(int(match[2]) / BLOCK_BYTES) if match else len(call.block_hashes)
+        values = dict(enumerate(call.block_hashes, first_index))
+        if not match:
+            values["count"] = len(call.block_hashes)
+        elif match[2] != "*":  # A FLAC file has no length until it is rendered.
+            values["count"] = math.ceil(int(match[2]) / BLOCK_BYTES)
         comparisons = [
             (value, *first_values.setdefault((call.etag, key), (value, call)))
-            for key, value in [("count", block_count), *enumerate(call.block_hashes, first_index)]]
+            for key, value in values.items()]
         if any(other is not call for _, _, other in comparisons):
             rivals = [other for value, first_value, other in comparisons if value != first_value]
             yield not rivals, (call, rivals[:1])
