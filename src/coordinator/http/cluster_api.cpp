@@ -133,6 +133,17 @@ void ClusterApi::add_routes(ApiRouter& router) {
       {"POST", "/v1/nodes/{node_id}/drain", std::bind_front(&ClusterApi::drain_node, this)});
 }
 
+Future<Status> ClusterApi::refresh_store_statuses() {
+  const Time request_time = environment_.scheduler.now();
+  auto statuses = co_await store_.get_store_statuses();
+  if (!statuses) co_return statuses.error();
+  if (request_time >= store_status_time_) {
+    store_statuses_ = std::move(*statuses);
+    store_status_time_ = request_time;
+  }
+  co_return Status();
+}
+
 ApiReply ClusterApi::get_status() {
   const Promise<> refreshed;
   const Time now = environment_.scheduler.now();
@@ -141,14 +152,7 @@ ApiReply ClusterApi::get_status() {
   environment_.scheduler.schedule_after(
       awaits_stores ? kExpiredStoreStatusTimeout : kStoreStatusTimeout,
       [refreshed] { refreshed.resolve({}); });
-  store_.get_store_statuses().then(
-      [this, refreshed, now](Result<std::vector<pb::StoreStatus>> result) {
-        if (result && now >= store_status_time_) {
-          store_statuses_ = std::move(*result);
-          store_status_time_ = now;
-        }
-        refreshed.resolve({});
-      });
+  refresh_store_statuses().then([refreshed](const Status&) { refreshed.resolve({}); });
   return report_status(refreshed.get_future(), now - kMaxStoreStatusAge);
 }
 
@@ -239,9 +243,9 @@ ApiReply ClusterApi::retire_node(ApiRequest request) {
   const api::Node node = describe_node(record.mapped(), roster_.is_silent(record.mapped()));
   if (node.state() != api::NODE_STATE_DOWN) co_return running_error;
   if (node.role() == pb::NODE_ROLE_STORE) {
-    const auto statuses = co_await store_.get_store_statuses();
-    if (!statuses) co_return statuses.error();
-    if (!is_store_released(*statuses, node_id))
+    const Status refreshed = co_await refresh_store_statuses();
+    if (!refreshed) co_return refreshed.error();
+    if (!is_store_released(store_statuses_, node_id))
       co_return Error{ErrorCode::kConflict, node_id + " may still hold takes: drain it first"};
   }
   const Status status = co_await roster_.retire_node(node_id);
@@ -286,10 +290,10 @@ ApiReply ClusterApi::drain_store(pb::NodeRecord record) {
                     "no mixer or store has the id " + api::percent_encode(record.id())};
   }
   if (!started) co_return started.error();
-  const auto statuses = co_await store_.get_store_statuses();
-  if (!statuses) co_return Error{ErrorCode::kUnknownOutcome, statuses.error().message};
-  api::Node node = make_store_view(record, *statuses);
-  if (is_store_released(*statuses, record.id())) node.set_state(api::NODE_STATE_DRAINED);
+  const Status refreshed = co_await refresh_store_statuses();
+  if (!refreshed) co_return Error{ErrorCode::kUnknownOutcome, refreshed.error().message};
+  api::Node node = make_store_view(record, store_statuses_);
+  if (is_store_released(store_statuses_, record.id())) node.set_state(api::NODE_STATE_DRAINED);
   co_return api::make_json_response(node);
 }
 

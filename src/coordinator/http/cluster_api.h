@@ -28,6 +28,9 @@ class ClusterApi {
   void add_routes(ApiRouter& router);
 
  private:
+  /// Every read of the stores' states goes through this, so no status is older than a drain's or
+  /// a retirement's answer.
+  Future<Status> refresh_store_statuses();
   ApiReply get_status();
   ApiReply report_status(Future<> refreshed, Time min_store_status_time);
   [[nodiscard]] std::map<std::string, pb::NodeRecord> list_nodes() const;

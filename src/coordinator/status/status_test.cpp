@@ -1,5 +1,6 @@
 #include "coordinator/test_cluster.h"
 #include "coordinator/test_store.h"
+#include "store/client/placement_map.h"
 
 namespace cuckoo::coordinator {
 namespace {
@@ -208,21 +209,61 @@ TEST_F(StatusTest, NamesEtcdWhileItsWritesFailOrAreTooSlow) {
   }
 }
 
-TEST_F(StatusTest, IsStaleWhileTheStoresStatesCannotBeRead) {
-  coordinators.erase(origins[0]);
-  TestNode host(simulation, origins[0], pb::NODE_ROLE_COORDINATOR);
-  FaultInjectingStore store(host.node.key_value_store);
-  const auto coordinator = create_coordinator(
+class StoreStatusTest : public StatusTest {
+ protected:
+  ~StoreStatusTest() override { host.node.process.kill(); }
+
+  http::Response send_to_host(const std::string& method, const std::string& target) {
+    return world.wait_for(coordinator->handle_request(
+        {method, target, {{"authorization", "Bearer " + kTestApiKey}}}));
+  }
+
+  /// Only an indexer answers for the status itself. Returns the origin that is now free.
+  std::string stop_indexer() {
+    coordinators.erase(origins[0]);
+    return origins[0];
+  }
+
+  TestNode host{simulation, stop_indexer(), pb::NODE_ROLE_COORDINATOR};
+  FaultInjectingStore store{host.node.key_value_store};
+  const std::unique_ptr<Coordinator> coordinator = create_coordinator(
       {host.node.process, host.node.random, host.node.transport, store, host.node.key_value_store},
       host.directory, {.api_keys = {kTestApiKey}});
+};
+
+TEST_F(StoreStatusTest, IsStaleWhileTheStoresStatesCannotBeRead) {
   for (const bool fails_ranges : {false, true}) {
     store.fails_ranges = fails_ranges;
     world.run_for(5s);
-    const http::Response response = world.wait_for(coordinator->handle_request(
-        {"GET", "/v1/status", {{"authorization", "Bearer " + kTestApiKey}}}));
+    const http::Response response = send_to_host("GET", "/v1/status");
     EXPECT_EQ(response.body.find(R"("is_stale":true)") != std::string::npos, fails_ranges);
   }
-  host.node.process.kill();
+}
+
+TEST_F(StoreStatusTest, RetiredStoreIsAbsentEvenIfTheNextReadOfTheStatesFails) {
+  pb::PlacementMap map;
+  for (const char* node_id : {"store-0", "store-1", "store-2", "store-3"}) {
+    pb::PlacedStore& placed_store = *map.add_stores();
+    placed_store.set_node_id(node_id);
+    placed_store.set_weight(1);
+  }
+  for (size_t count = 0; count < cuckoo::store::kGroupCount; ++count) {
+    pb::PlacementGroup& group = *map.add_groups();
+    for (const uint32_t index : {0, 1, 2}) group.add_store_indexes(index);
+  }
+  const auto write_map = [&] {
+    ASSERT_TRUE(world.wait_for(
+        store.commit({.puts = {{cluster::kPlacementKey, map.SerializeAsString()}}})));
+  };
+  write_map();
+  world.run_for(5s);
+  EXPECT_THAT(send_to_host("GET", "/v1/status").body, testing::HasSubstr("store-3"));
+
+  map.mutable_stores(3)->set_is_draining(true);
+  write_map();
+  ASSERT_EQ(send_to_host("DELETE", "/v1/nodes/store-3").status, 200);
+  store.fails_ranges = true;
+  EXPECT_THAT(send_to_host("GET", "/v1/status").body, testing::Not(testing::HasSubstr("store-3")));
 }
 
 }  // namespace
