@@ -109,6 +109,7 @@ One file per design decision: the problem, every option with its numbers, and th
 - [Checks as strict as the promises](strict-checks.md)
 - [The independent audit](audit.md)
 - [The release check of the archive and sharing](release-check-archive.md)
+- [The release check of upgrades, installations and browsers](release-check-clients.md)
 - [The release check of rooms, takes, events and stores](release-check-core.md)
 - [Traces of the seeds that miss time and quality limits](traces-of-failing-seeds.md)
 - [The reproduction scripts became a regression suite](regression-suite.md)
