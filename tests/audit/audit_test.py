@@ -265,15 +265,20 @@ class HistoryTest(unittest.TestCase):
             self.assertEqual("timeliness" in check_run(run).violation_counts, is_violation)
 
     def test_a_frame_at_a_standby_is_mixed_only_if_it_could_be_relayed(self) -> None:
-        for is_alarmed, is_backup, delay_ms, is_violation in (
-                (True, False, 0, False), (False, False, 0, True), (True, True, 0, True),
-                (True, False, 500, True)):
+        for is_alarmed, is_backup, delay_ms, is_primary_cut, is_violation in (
+                (True, False, 0, False, False), (False, False, 0, False, True),
+                (True, True, 0, False, True), (True, False, 500, False, True),
+                (True, False, 0, True, True)):
             run = pickle.loads(self.pickled_run)
             singer = max(run.rooms[0].clients, key=lambda client: len(client.uplinks))
             ticks = {mix.tick for mix in singer.mixes if 5000 <= mix.departure_time < 5500}
             singer.uplinks = [uplink._replace(mixer_id=1, is_alarmed=is_alarmed,
                                               arrival_time=uplink.arrival_time + delay_ms)
                               if uplink.tick in ticks else uplink for uplink in singer.uplinks]
+            if is_primary_cut:
+                run.faults.append(run.faults[0] | {
+                    "action": "partition", "node_ids": ["mixer-0", "mixer-1", "mixer-2"],
+                    "is_cut_from_mixers": True, "interval": {"start": 4500, "end": 6000}})
             edit_rows("mixes", 4, 6, is_backup=lambda _: is_backup)(run)
             self.assertEqual("mix_position" in check_run(run).violation_counts, is_violation)
 

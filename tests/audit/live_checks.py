@@ -12,6 +12,8 @@ from room_index import RoomIndex
 
 MAX_ALIGNMENT_ERROR_MS = 10
 MAX_GAP_MS = 300
+# A fault on a real process begins and ends this far inside its recorded interval, at most.
+FAULT_INJECTION_MS = 100
 ARRIVAL_MARGIN_MS = 2
 MAX_LOCAL_TRIP_MS = 0.5
 
@@ -85,10 +87,33 @@ def find_arrival_times(singer: Client) -> dict[tuple[int, int], float]:
     return {(uplink.mixer_id, uplink.tick): uplink.arrival_time for uplink in list_arrivals(singer)}
 
 
-def find_relay_times(singer: Client) -> dict[int, float]:
-    """Returns each tick's first arrival in a packet with an alarm, which a standby relays."""
-    return {uplink.tick: uplink.arrival_time for uplink in list_arrivals(singer)
-            if uplink.is_alarmed}
+def group_alarmed_arrivals(singer: Client) -> dict[int, list[Uplink]]:
+    """Returns each tick's arrivals in packets with an alarm, which a standby relays."""
+    arrivals = defaultdict(list)
+    for uplink in list_arrivals(singer):
+        if uplink.is_alarmed:
+            arrivals[uplink.tick].append(uplink)
+    return arrivals
+
+
+def could_be_relayed(index: RoomIndex, uplink: Uplink, mix: Mix) -> bool:
+    """True if `uplink` reached a standby in time, and no fault kept it from the sender of `mix`."""
+    # The load generator reads the clock after sending, and can be preempted in between.
+    max_lateness_ms = index.run.header["schedule_accuracy"]["max_lateness"]
+    if mix.is_backup or uplink.arrival_time - max_lateness_ms > mix.departure_time:
+        return False
+    standby, primary = index.mixer_nodes.get(uplink.mixer_id), index.mixer_nodes.get(mix.mixer_id)
+    for fault in index.run.faults:
+        is_standby_stopped = standby in fault["node_ids"] and (
+            fault["is_cut_from_clients"] or fault["action"] in ("kill", "wipe", "pause"))
+        is_primary_cut = (fault["is_cut_from_mixers"] and primary in fault["node_ids"]
+                          and standby not in fault["node_ids"])
+        start, end = parse_interval(fault)
+        if ((is_standby_stopped or is_primary_cut)
+                and start + FAULT_INJECTION_MS <= uplink.arrival_time
+                and mix.departure_time <= end - FAULT_INJECTION_MS):
+            return False
+    return True
 
 
 def check_mix_contents(index: RoomIndex, results: Results) -> None:
@@ -97,9 +122,7 @@ def check_mix_contents(index: RoomIndex, results: Results) -> None:
         lambda fault: fault["is_cut_from_clients"], index.run.list_node_faults(node))))
         for mixer_id, node in index.mixer_nodes.items()}
     arrival_times = {client: find_arrival_times(client) for client in index.room.clients}
-    relay_times = {client: find_relay_times(client) for client in index.room.clients}
-    # The load generator reads the clock after sending, and can be preempted in between.
-    max_lateness_ms = index.run.header["schedule_accuracy"]["max_lateness"]
+    alarmed_arrivals = {client: group_alarmed_arrivals(client) for client in index.room.clients}
     for member, singer in itertools.permutations(index.room.clients, 2):
         captures = index.captures[singer]
         for previous, mix in itertools.pairwise(mix for mix in member.mixes if not mix.is_repair):
@@ -115,9 +138,9 @@ def check_mix_contents(index: RoomIndex, results: Results) -> None:
                 results.add_case("mix_complete", is_mixed, member, mix, "lacks", singer,
                                  "with a margin in ms of", margin_ms)
             if is_mixed:
-                relay_time = relay_times[singer].get(mix.tick, math.inf) - max_lateness_ms
-                is_relayed = not mix.is_backup and relay_time <= mix.departure_time
-                has_arrived = arrival_time < math.inf or is_relayed
+                has_arrived = arrival_time < math.inf or any(
+                    could_be_relayed(index, uplink, mix)
+                    for uplink in alarmed_arrivals[singer][mix.tick])
                 results.add_case("mix_position", capture.stamp == mix.stamp and has_arrived,
                                  member, mix, "contains", singer, capture)
             elif (capture.is_voiced and has_seat(previous.mixed_seats, capture)
