@@ -46,6 +46,24 @@ TEST(Take, FrameIsOnTwoDisksWhenAcknowledged) {
   EXPECT_EQ(cluster.get_copy_count_range(), std::pair(2UL, 2UL));
 }
 
+TEST(Take, BurstOfSealsWaitsAtTheStoreInsteadOfFailing) {
+  StoreCluster cluster;
+  const RoomId room_id = cluster.draw_take_id().room_id;
+  // Rooms with adjacent ids have the same preferred sealer.
+  constexpr uint32_t kTakeCount = 400;
+  for (uint32_t index = 0; index < kTakeCount; ++index)
+    cluster.append_range({room_id + index, 1}, 0, 1);
+  ASSERT_TRUE(cluster.wait_until_saved());
+  std::vector<Future<Status>> seals;
+  seals.reserve(kTakeCount);
+  for (uint32_t index = 0; index < kTakeCount; ++index)
+    seals.push_back(cluster.get_writer().seal_take(make_description({room_id + index, 1}, 1)));
+  for (Future<Status>& seal : seals) {
+    const Status status = cluster.wait_for(std::move(seal));
+    ASSERT_TRUE(status) << status.error().message;
+  }
+}
+
 /// Returns the serialized first stem and the duration of the seal, which starts after `delay`.
 std::pair<std::string, Duration> seal_long_take(Duration delay, bool has_late_frame) {
   constexpr uint32_t kEndIndex = 200 * kBlockFrames;

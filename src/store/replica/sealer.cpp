@@ -9,6 +9,9 @@ namespace cuckoo::store {
 namespace {
 
 constexpr size_t kMaxConcurrentSeals = 256;
+/// Half of a mixer's timeout for the call. A refused seal goes to another replica, which has not
+/// hashed the take while it was recorded.
+constexpr Duration kMaxSealWait = 4s;
 /// A round that finds another attempt's winner in the key commits that one instead.
 constexpr int kMaxSealRounds = 3;
 
@@ -58,7 +61,10 @@ void log_stems_without_user(const pb::Manifest& manifest, const pb::TakeState& s
 }  // namespace
 
 Sealer::Sealer(Replica& replica, BlobCopier& copier)
-    : replica_(replica), loader_(replica, copier), assembler_(replica, copier) {
+    : replica_(replica),
+      loader_(replica, copier),
+      assembler_(replica, copier),
+      permits_(replica.environment.scheduler, kMaxConcurrentSeals) {
   replica.add_handler(*this, &Sealer::handle_seal_request);
   replica.add_handler(*this, &Sealer::finalize_take);
 }
@@ -85,12 +91,14 @@ Future<Status> Sealer::seal_take(TakeId take_id, WriterDeclaration declaration) 
     const Status status = co_await outcome;
     if (!status) co_return status;
   }
-  if (attempts_.size() == kMaxConcurrentSeals) {
-    co_return Error{ErrorCode::kUnavailable, "the store is sealing too many takes"};
-  }
   attempts_.try_emplace(take_id);
-  auto attempt = attempt_seal(take_id, std::move(declaration));
-  const Status status = co_await attempt;
+  Status status = Error{ErrorCode::kUnavailable, "the store is sealing too many takes"};
+  const bool has_permit = co_await permits_.acquire_permit(kMaxSealWait);
+  if (has_permit) {
+    auto attempt = attempt_seal(take_id, std::move(declaration));
+    status = co_await attempt;
+    permits_.release_permit();
+  }
   const auto waiters = attempts_.extract(take_id);
   for (const Promise<Status>& waiter : waiters.mapped()) waiter.resolve(status);
   co_return status;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/semaphore.h"
 #include "store/replica/seal_input_loader.h"
 #include "store/replica/seal_keys.h"
 
@@ -66,6 +67,7 @@ class Sealer {
   SealInputLoader loader_;
   TakeAssembler assembler_;
   std::map<TakeId, std::vector<Promise<Status>>> attempts_;
+  Semaphore permits_;
   uint64_t sealed_take_count_ = 0;
 };
 
