@@ -7,6 +7,9 @@ namespace {
 
 /// One of them may be down.
 constexpr size_t kRelayCount = 2;
+/// A call is relayed only after this many recent round trips.
+constexpr int kRoundTripsBeforeRelay = 2;
+constexpr Duration kRoundTripLifetime = 500ms;
 
 Transport::Reply call_node(Environment environment, const NodeDirectory& directory,
                            const pb::RelayRequest& request) {
@@ -43,10 +46,10 @@ struct RelayedCall {
 };
 
 Detached call_relays(Environment environment, const NodeDirectory& directory, TokenBucket& limit,
-                     pb::RelayRequest request, std::shared_ptr<RelayedCall> call) {
-  co_await environment.scheduler.sleep_for(RelayTransport::kRelayDelay);
+                     pb::RelayRequest request, Duration delay, std::shared_ptr<RelayedCall> call) {
+  co_await environment.scheduler.sleep_for(delay);
   if (call->promise.get_future().is_ready()) co_return;
-  const Duration timeout = request.timeout_ms() * 1ms - RelayTransport::kRelayDelay;
+  const Duration timeout = request.timeout_ms() * 1ms - delay;
   std::vector<std::string> addresses;
   if (limit.try_consume(environment.scheduler.now()))
     addresses = draw_relay_addresses(directory, environment.random);
@@ -83,13 +86,36 @@ pb::RelayRequest make_relay_request(const std::string& node_id, const std::strin
 
 Transport::Reply RelayTransport::call_method(const std::string& address, const std::string& method,
                                              std::string request, Duration timeout) {
-  pb::RelayRequest relay_request = make_relay_request(address, method, std::move(request), timeout);
+  const Duration extension = compute_extension(address);
+  pb::RelayRequest relay_request =
+      make_relay_request(address, method, std::move(request), timeout + extension);
   Reply direct_reply = call_node(environment_, directory_, relay_request);
   if (directory_.find_node(address) == nullptr) return direct_reply;
   const auto call = std::make_shared<RelayedCall>();
-  direct_reply.then(std::bind_front(&RelayedCall::add_reply, call));
-  call_relays(environment_, directory_, relay_limit_, std::move(relay_request), call);
+  direct_reply.then(
+      [this, call, address, start_time = environment_.scheduler.now()](Result<std::string> reply) {
+        if (reply) record_round_trip(address, environment_.scheduler.now() - start_time);
+        call->add_reply(std::move(reply));
+      });
+  call_relays(environment_, directory_, relay_limit_, std::move(relay_request),
+              kRelayDelay + extension, call);
   return call->promise.get_future();
+}
+
+void RelayTransport::record_round_trip(const std::string& node_id, Duration duration) {
+  if (kRoundTripsBeforeRelay * duration <= kRelayDelay) return;
+  const Time now = environment_.scheduler.now();
+  std::erase_if(slow_round_trips_,
+                [now](const auto& entry) { return entry.second.expiry_time <= now; });
+  RoundTrip& longest = slow_round_trips_[node_id];
+  if (duration >= longest.duration) longest = {duration, now + kRoundTripLifetime};
+}
+
+Duration RelayTransport::compute_extension(const std::string& node_id) const {
+  const auto entry = slow_round_trips_.find(node_id);
+  if (entry == slow_round_trips_.end() || entry->second.expiry_time <= environment_.scheduler.now())
+    return {};
+  return std::min(kRoundTripsBeforeRelay * entry->second.duration - kRelayDelay, kMaxExtension);
 }
 
 }  // namespace cuckoo::cluster

@@ -16,9 +16,14 @@ pb::RelayRequest make_relay_request(const std::string& node_id, const std::strin
 
 /// Calls a node directly and, if it has not answered after kRelayDelay, through two coordinators as
 /// well. Requests can thus be repeated and reordered. Must live as long as the event loop runs.
+///
+/// If the node's direct replies have just been slow, one of the two nodes is short of CPU time, and
+/// copies or retries would add to that. The delay and the call's timeout are then both extended, by
+/// at most kMaxExtension (journal/command-bursts.md).
 class RelayTransport final : public Transport {
  public:
   static constexpr Duration kRelayDelay = 20ms;
+  static constexpr Duration kMaxExtension = 100ms;
 
   RelayTransport(Environment environment, const NodeDirectory& directory)
       : environment_(environment), directory_(directory) {}
@@ -31,10 +36,21 @@ class RelayTransport final : public Transport {
   }
 
  private:
+  /// The longest round trip of a node's recent direct replies.
+  struct RoundTrip {
+    Duration duration{};
+    Time expiry_time;
+  };
+
+  void record_round_trip(const std::string& node_id, Duration duration);
+  [[nodiscard]] Duration compute_extension(const std::string& node_id) const;
+
   Environment environment_;
   const NodeDirectory& directory_;
   /// In an overload every call is slow, and relaying them all would add to it.
   TokenBucket relay_limit_{100, 200};
+  /// By node id. Has only those that cause an extension.
+  std::map<std::string, RoundTrip> slow_round_trips_;
 };
 
 }  // namespace cuckoo::cluster
