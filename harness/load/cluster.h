@@ -63,6 +63,8 @@ class Cluster {
   virtual Result<ClusterAccess> start_nodes() = 0;
   /// A network whose addresses are all local to this process, and to which the mixers can send.
   [[nodiscard]] virtual std::optional<ClientNetworkPrefix> get_client_network() const { return {}; }
+  /// The cores to which the clients' threads are restricted, if any.
+  [[nodiscard]] virtual std::vector<int> get_client_cores() const { return {}; }
 
   /// `nodes` is the resolved fault.target. It has no kEtcd nodes: a fault on a coordinator also
   /// hits its etcd member. An error means that the fault did not fire, so the run is invalid.

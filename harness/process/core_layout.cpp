@@ -7,6 +7,9 @@
 namespace cuckoo::process {
 namespace {
 
+/// What the coordinators and etcd use while all rooms of a full machine stop.
+constexpr int kMinControlCoreCount = 3;
+
 std::map<int, uint64_t> count_device_interrupts(std::istream& interrupts) {
   std::string line;
   std::getline(interrupts, line);
@@ -38,7 +41,15 @@ CoreLayout plan_core_layout(std::vector<int> allowed_cores, size_t mix_thread_co
   std::map<int, uint64_t> interrupt_counts = count_device_interrupts(interrupts);
   std::ranges::stable_sort(allowed_cores, {}, [&](int core) { return interrupt_counts[core]; });
   const auto boundary = allowed_cores.begin() + static_cast<ptrdiff_t>(mix_thread_count);
-  return {{allowed_cores.begin(), boundary}, {boundary, allowed_cores.end()}};
+  CoreLayout layout{{allowed_cores.begin(), boundary}, {boundary, allowed_cores.end()}};
+  // A real-time thread preempts etcd even while other cores are idle, so etcd would get a quarter
+  // of a core (journal/command-bursts.md).
+  const auto control_count = std::ssize(layout.shared_cores) / 5;
+  if (control_count >= kMinControlCoreCount && 4 * mix_thread_count >= allowed_cores.size()) {
+    layout.control_cores = {allowed_cores.end() - control_count, allowed_cores.end()};
+    layout.client_cores = {boundary, allowed_cores.end() - control_count};
+  }
+  return layout;
 }
 
 }  // namespace cuckoo::process

@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include <numeric>
 #include <sstream>
 
 namespace cuckoo::process {
@@ -27,6 +28,17 @@ TEST(CoreLayout, SharesAllCoresIfMixersNeedMoreThanHalf) {
   const CoreLayout layout = plan_core_layout({1, 2, 4, 5}, 3, interrupts);
   EXPECT_THAT(layout.mixer_cores, testing::IsEmpty());
   EXPECT_THAT(layout.shared_cores, UnorderedElementsAre(1, 2, 4, 5));
+}
+
+TEST(CoreLayout, OnlyARunThatFillsTheMachineSeparatesEtcdFromTheClients) {
+  std::vector<int> cores(32);
+  std::iota(cores.begin(), cores.end(), 0);
+  std::istringstream interrupts;
+  EXPECT_THAT(plan_core_layout(cores, 6, interrupts).control_cores, testing::IsEmpty());
+  CoreLayout layout = plan_core_layout(cores, 12, interrupts);
+  EXPECT_THAT(layout.control_cores, UnorderedElementsAre(28, 29, 30, 31));
+  std::ranges::copy(layout.control_cores, std::back_inserter(layout.client_cores));
+  EXPECT_EQ(layout.client_cores, layout.shared_cores);
 }
 
 }  // namespace

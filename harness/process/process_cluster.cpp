@@ -67,7 +67,8 @@ class ProcessCluster final : public load::Cluster {
     configure_nodes();
     for (local_cluster::LocalCluster::Node& node : cluster_.get_nodes()) {
       if (status && xdp_network_ && node.config.role == config::Role::kMixer)
-        status = xdp_network_->add_mixer(node, layout_.shared_cores);
+        status = xdp_network_->add_mixer(
+            node, layout_.client_cores.empty() ? layout_.shared_cores : layout_.client_cores);
     }
     if (status) status = injector_.prepare_faults(workload_.faults);
     if (status) status = share_ ? injector_.restart_nodes(list_nodes()) : cluster_.start_nodes();
@@ -87,6 +88,8 @@ class ProcessCluster final : public load::Cluster {
     if (share_) return {};
     return xdp_network_ ? load::ClientNetworkPrefix{198, 19} : load::ClientNetworkPrefix{127, 64};
   }
+
+  [[nodiscard]] std::vector<int> get_client_cores() const override { return layout_.client_cores; }
 
   Status apply_fault(const workload::Fault& fault, const std::vector<NodeRef>& nodes) override {
     has_faulted_coordinator_ |= std::ranges::count(nodes, Role::kCoordinator, &NodeRef::role) != 0;
@@ -184,6 +187,12 @@ class ProcessCluster final : public load::Cluster {
     auto next_core = layout_.mixer_cores.begin();
     for (const NodeRef& node : list_nodes()) {
       std::vector<int>& cores = get_process(node).cores = layout_.shared_cores;
+      if (!layout_.control_cores.empty()) {
+        if (node.role == Role::kEtcd || node.role == Role::kCoordinator)
+          cores = layout_.control_cores;
+        // A store gets only the time that those leave on the control cores.
+        if (node.role == Role::kStore) get_process(node).command_prefix = {"nice"};
+      }
       if (node.role == Role::kEtcd) continue;
       if (node.role == Role::kMixer && next_core != layout_.mixer_cores.end()) {
         cores.assign(next_core, next_core + spec.mixer_cores);

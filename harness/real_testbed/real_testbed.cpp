@@ -57,9 +57,12 @@ CpuTicks read_cpu_ticks() {
 class ClientThread {
  public:
   ClientThread(const std::string& ca_file, std::optional<ClientNetworkPrefix> client_network,
-               size_t heap_bytes)
+               const std::vector<int>& cores, size_t heap_bytes)
       : host_(kClientPassInterval, kMaxClientBacklog, ca_file, client_network),
-        thread_([this, heap_bytes](const std::stop_token& stop) { run_host(stop, heap_bytes); }) {}
+        thread_([this, cores, heap_bytes](const std::stop_token& stop) {
+          platform::pin_thread(cores);
+          run_host(stop, heap_bytes);
+        }) {}
 
   PollingHost& get_host() { return host_; }
   [[nodiscard]] bool is_overloaded() const { return host_.is_overloaded(); }
@@ -123,7 +126,8 @@ class RealTestbed final : public Testbed {
     configure_heaps();
     for (ClientHost*& host : hosts) {
       host = &client_threads_
-                  .emplace_back(ca_file_, cluster_.get_client_network(), heap_bytes / hosts.size())
+                  .emplace_back(ca_file_, cluster_.get_client_network(),
+                                cluster_.get_client_cores(), heap_bytes / hosts.size())
                   .get_host();
     }
     for (const ClientThread& thread : client_threads_) thread.wait_until_ready();
