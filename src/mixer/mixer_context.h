@@ -54,7 +54,7 @@ struct MixerContext {
   std::set<RoomId> unshared_link_room_ids;
   StandbySelector standby_selector{planner, peers, environment.random};
   CommitEstimate commit_estimate;
-  WritePacer write_pacer{environment.scheduler};
+  WritePacer write_pacer{environment.scheduler, options.threads.size()};
   cluster::RelayTransport relay{environment, directory};
   cluster::SharedLease closed_room_lease{environment};
   ControlLoad control_load{environment.scheduler, options.read_cpu_time};

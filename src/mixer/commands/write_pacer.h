@@ -10,9 +10,10 @@ namespace cuckoo::mixer {
 /// (journal/control-plane-overload.md). Must live as long as the event loop runs.
 class WritePacer {
  public:
-  static constexpr size_t kMaxWritesPerIteration = 4;
-
-  explicit WritePacer(Scheduler& scheduler) : scheduler_(scheduler) {}
+  /// Beside a single mix thread, the control thread can be left with a tenth of a core, so the same
+  /// writes make an iteration longer (journal/command-bursts.md).
+  WritePacer(Scheduler& scheduler, size_t mix_thread_count)
+      : scheduler_(scheduler), permits_(scheduler, mix_thread_count == 1 ? 2 : 4) {}
 
   /// Rooms that have a take in progress go first.
   Future<> wait_for_turn(bool is_singing) {
@@ -23,7 +24,7 @@ class WritePacer {
 
  private:
   Scheduler& scheduler_;
-  Semaphore permits_{scheduler_, kMaxWritesPerIteration};
+  Semaphore permits_;
 };
 
 }  // namespace cuckoo::mixer

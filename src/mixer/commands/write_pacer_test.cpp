@@ -7,10 +7,11 @@
 namespace cuckoo::mixer {
 namespace {
 
-TEST(WritePacerTest, BurstYieldsToOtherWorkAndSingingRoomsGoFirst) {
+/// In the result, '-' is other work, 'S' the write of a singing room, and 'w' another write.
+std::string run_burst(size_t mix_thread_count) {
   simulator::Simulation simulation;
   simulator::Process& process = simulation.world.create_process("mixer");
-  WritePacer pacer(process);
+  WritePacer pacer(process, mix_thread_count);
   std::string order;
   const auto start_write = [&](bool is_singing) {
     pacer.wait_for_turn(is_singing).then([&, is_singing](Unit) {
@@ -21,8 +22,13 @@ TEST(WritePacerTest, BurstYieldsToOtherWorkAndSingingRoomsGoFirst) {
   start_write(true);
   process.schedule_after(0s, [&] { order += '-'; });
   simulation.world.run_for(1us);
-  EXPECT_EQ(order, "wwww-Swwwwww");
   process.kill();
+  return order;
+}
+
+TEST(WritePacerTest, BurstYieldsToOtherWorkAndSingingRoomsGoFirst) {
+  EXPECT_EQ(run_burst(4), "wwww-Swwwwww");
+  EXPECT_EQ(run_burst(1), "ww-Swwwwwwww");
 }
 
 }  // namespace
