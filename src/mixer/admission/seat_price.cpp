@@ -21,8 +21,8 @@ Duration compute_thread_budget(double core_share) {
 /// Returns a member's time per tick for kernel I/O, encryption, the protocol, and the control and
 /// writer threads.
 Duration estimate_overhead(const SeatCosts& costs) {
-  // Measured on Zen 3 with workloads/worst-case.toml; see journal/worst-case-overload.md.
-  constexpr Duration kMinOverhead = 13us;
+  // Measured on Zen 3 with workloads/worst-case.toml; see journal/command-bursts.md.
+  constexpr Duration kMinOverhead = 12200ns;
   // A slower engine shows a slower CPU, up to a cost that shows another kind of engine.
   constexpr Duration kMaxOverhead = 20us;
   const Duration socket_overhead =
