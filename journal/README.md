@@ -35,6 +35,7 @@ One file per design decision: the problem, every option with its numbers, and th
 - [What the fixes on the frame path cost](frame-path-cost-of-fixes.md)
 - [The price of a seat](seat-price.md)
 - [Overload in the worst case](worst-case-overload.md)
+- [Slow commands in a full cluster](command-bursts.md)
 
 ## Failover and commands
 

@@ -80,7 +80,7 @@ Its history was not kept, so that is not shown. Six more runs printed nothing, b
 
 **The overhead is 13 us,** after 10.8 (830 seats) had been the default for 24 minutes. The guess was that the onset of loss alone set the limit. With that fixed, **commands set it, and not mixes.**
 
-**What is left.** The slow commands are not traced. The likely cause is the end of the run, at which 2,000 rooms stop each second. On an Intel Xeon, a stop with its seal and close took about 1.5 ms of the control threads, 3 of the stores,
+**What was left,** and is now in [command-bursts.md](command-bursts.md). The slow commands were not traced. The likely cause is the end of the run, at which 2,000 rooms stop each second. On an Intel Xeon, a stop with its seal and close took about 1.5 ms of the control threads, 3 of the stores,
 and 2 each of the coordinators and etcd (one run of 650 rooms). A full mixer leaves its control thread 10 to 25% of a core, and the real-time clients leave the other servers about 7 of 20 vCPUs. With AF_XDP, commands are slow while rooms open too.
 The next measurement needs latencies by time, and the clients on another machine.
 
