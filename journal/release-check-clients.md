@@ -11,7 +11,7 @@ Then only the changelog's steps ran, with etcd left running.
 | Promise | Verdict |
 |---|---|
 | Data opens whole | Kept: 40 answers have the same fields, and the same SHA-256 for every stem and WAV mix of every revision |
-| Links work; a deletion and an erasure stay | Kept. An old link also opens a rendition |
+| Links work; a deletion and an erasure stay | Kept. An old link also opens a rendition, and a new erasure is complete after the step with `retire-former-disks` |
 | Open rooms survive | Kept: both singers were back after 6 to 8 s, and every frame of their complete stems matched the input at its position |
 | Old spools upload | Kept, with either release's `cuckoo upload`. A take without a returning member is `is_interrupted`, with complete stems |
 | An app on the old libcuckoo sings and uploads | Kept, with a ticket from before the upgrade, through a mixer crash, and after a kill |
@@ -29,7 +29,7 @@ One run timed out at its last read, while etcd was starved for 90 s; its directo
 | The guide's example, with Vite's server and its bundle | Kept: complete takes |
 | The scripts install what they need | In a minimal Debian 12, CMake configured, and every header, library, program and Python module that the build and tests name was present. ESLint, `tsc` and three test files passed on Node 18. The full build and `scripts/test` were not run there. Firefox 140 fails `firefox_test.js`; 153, from `bookworm-security`, passes |
 | `scripts/test-deployment` | **Did not pass.** All nine nodes started, and its first harness run was invalid, from late senders. A copy that went on restarted every node and rejoined etcd with 66,093 of 66,093 frames saved. That run was invalid too, and missed `timeliness`, `lag` and `failover_gap` |
-| The eight reported cases | Seven pass. `cpu_quota_ignored.py` needs idle cores, and its control failed: the quota lowered 720 seats to 44, but 5.5% was concealed, and 39.8% without it |
+| The eight reported cases | Seven pass. `cpu_quota_ignored.py` needs idle cores, and its control failed in both runs: the quota lowered 720 and 775 seats to 44 and 52, with 5.5 and 4.8% concealed, against 39.8 and 4.1% without it |
 
 ## Browsers
 
