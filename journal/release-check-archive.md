@@ -20,7 +20,7 @@ Under that load, etcd is lost and recovered, and later the whole cluster is kill
 | 5 | 911171854 | 7735dcc0 | 177 | 19,663 | 70 | 3 violations of `saved_mix`: [WRONG-150](bugs/bug-WRONG-150-applied-save-reported-as-refused.md) |
 | 6 | 543122005 | 734d8da2 | | | | **No verdict:** it had not ended after 430 s. After the restore, etcd's reads took up to 0.8 s and its leader missed 188 heartbeats a minute, and uploads and erasures got 503 for two minutes after the last fault. Its cores then had up to 19 runnable threads each, so the cause is inferred to be CPU starvation |
 | 7 | The same, on other cores | 734d8da2 | 132 | 13,252 | 70 | None, after the last correction below. The recorder timed out after its last record, probably while it removed its files |
-| 8 | 287226851 | cbc2942c | 191 | 18,661 | 78 | None |
+| 8 | 287226851 | 322c8e87 | 191 | 18,661 | 78 | None |
 
 A seed fixes the random choices, but not their interleaving. About a fifth of the requests reached a node that was down. The restores of runs 1 to 4 lost 0 to 3 finished takes each, which were not yet copied.
 
