@@ -21,4 +21,9 @@
 
 No frame of such a take was acknowledged. The app is now told at its first upload, by `CUCKOO_EVENT_SPOOL_ERROR` with `CUCKOO_NOT_FOUND` and the cause, and keeps the frames. Before, its session only failed to end.
 
+**Review.** The single attempt missed a store that returned later ([LOSS-180](bug-LOSS-180-description-sent-only-once.md)). The reviewer also named two fixes of the limit, neither of them built:
+
+- Refuse `play` until one store has the description. That changes S12, a promise of availability, for takes that begin while no replica answers.
+- Give each singer a signed copy of the timeline and of their own capture window, which an upload presents to create the take. That is no less than a store's single copy has, which can also lack a later stop or seek. It changes the protocol and the spool's format.
+
 **Tests.** `test_take_that_began_with_one_store_outlasts_its_mixers_and_etcd`, `test_app_is_told_of_a_take_that_no_server_knows_and_keeps_its_frames`.

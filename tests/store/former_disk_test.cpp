@@ -148,5 +148,39 @@ TEST(FormerDisk, RetirementOutlastsRestartsAndCoversNoLaterLoss) {
   }
 }
 
+// A backup of data_dir can have the file, and a store that never became ready has not deleted it.
+TEST(FormerDisk, LeftoverRetirementFileDoesNotCoverALossOfTheSameStart) {
+  StoreCluster cluster;
+  remove_disks(cluster, 1);
+  cluster.options.retires_former_disks = true;
+  accept_loss(cluster, 1);
+  EXPECT_FALSE(is_erasure_complete(cluster));
+  retire_former_disks(cluster);
+  EXPECT_TRUE(is_erasure_complete(cluster));
+}
+
+TEST(FormerDisk, AddedAndReplacedStoresNeedNoRetirement) {
+  for (const bool has_retired_loss : {false, true}) {
+    StoreCluster cluster;
+    cluster.record_takes(3);
+    if (has_retired_loss) {
+      remove_disks(cluster, 1);
+      accept_loss(cluster, 1);
+      retire_former_disks(cluster);
+    }
+    cluster.add_store("rack-3");
+    ASSERT_TRUE(cluster.wait_until_settled());
+    EXPECT_TRUE(is_erasure_complete(cluster));
+    for (size_t index = 0; index < cluster.stores.size(); ++index) {
+      cluster.kill_store(index);
+      cluster.stores[index].disk.wipe_contents();
+      cluster.start_store(index);
+      cluster.run_for(15s);
+      ASSERT_TRUE(cluster.wait_until_settled());
+      EXPECT_TRUE(is_erasure_complete(cluster));
+    }
+  }
+}
+
 }  // namespace
 }  // namespace cuckoo::store

@@ -248,5 +248,28 @@ TEST(Fault, IdleTakeOfALiveRoomStaysOpen) {
   EXPECT_TRUE(cluster.wait_until_saved());
 }
 
+TEST(Fault, TakeThatBeganWithoutStoresReachesOneThatReturnsWithoutAQuorum) {
+  StoreCluster cluster;
+  cluster.kill_store(0);
+  cluster.kill_store(1);
+  const auto isolation = cluster.isolate_store(2);
+  cluster.run_for(3s);
+  const TakeId take_id = cluster.draw_take_id();
+  cluster.get_writer().save_description(make_description(take_id, 20));
+  cluster.run_for(3s);
+  cluster.simulation.network.heal_partition(isolation);
+  cluster.run_for(10s);
+  EXPECT_TRUE(cluster.get_writer().has_unsaved_description(take_id.room_id));
+
+  cluster.get_writer().release_room(take_id.room_id);
+  cluster.start_store(0);
+  cluster.start_store(1);
+  cluster.run_for(90s);
+  const auto manifest = cluster.wait_for(cluster.get_client().get_manifest(take_id));
+  ASSERT_TRUE(manifest);
+  EXPECT_EQ(manifest->description().participants_size(), 2);
+  EXPECT_TRUE(cluster.upload_range(take_id, 0, 20));
+}
+
 }  // namespace
 }  // namespace cuckoo::store

@@ -72,20 +72,6 @@ void ChunkReplicator::add_chunk(pb::Chunk chunk, const ChunkReceipts& receipts,
     prepare_backlog(*pending).push_back(pending);
 }
 
-void ChunkReplicator::send_without_quorum(const pb::Chunk& chunk) {
-  if (!get_map() || health_.is_writable(chunk.room_id())) return;
-  const pb::PlacementGroup& group = get_group(*get_map(), chunk.room_id());
-  pb::AppendRequest request;
-  *request.add_chunks() = chunk;
-  request.add_group_epochs(group.epoch());
-  for (const StoreIndex index : get_replicas(group)) {
-    const StoreHealth& store = *links_[index]->store;
-    if (environment_.scheduler.now() >= store.accepting_until) continue;
-    environment_.transport.call_method(store.address, request.GetTypeName(),
-                                       request.SerializeAsString(), kAppendTimeout);
-  }
-}
-
 std::deque<ChunkReplicator::ChunkPointer>& ChunkReplicator::prepare_backlog(PendingChunk& chunk) {
   // The copy has no spare capacity, for which the mixer's memory cap does not allow.
   chunk.bytes = std::make_shared<ChunkBytes>(*chunk.bytes);

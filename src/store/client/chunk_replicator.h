@@ -31,9 +31,6 @@ class ChunkReplicator {
   /// with the backlog.
   void add_chunk(pb::Chunk chunk, const ChunkReceipts& receipts, std::shared_ptr<bool> saved_flag,
                  Duration age = {});
-  /// If `chunk` must wait for a quorum, sends it once to the replicas that answer. It stays
-  /// unsaved.
-  void send_without_quorum(const pb::Chunk& chunk);
   /// Sends each store the chunks added since the last call and part of the
   /// backlog.
   void send_batches();

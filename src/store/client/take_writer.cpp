@@ -13,6 +13,7 @@ namespace cuckoo::store {
 namespace {
 
 constexpr Duration kSealCallTimeout = 8s;
+constexpr Duration kDescriptionRetryInterval = 1s;
 
 /// The flag expires if the replicator drops the chunk.
 bool is_chunk_pending(const std::weak_ptr<bool>& saved_flag) {
@@ -76,7 +77,7 @@ class ChunkingTakeWriter final : public TakeWriter {
       saved_flags.push_back(saved_flag);
       replicator_.add_chunk(chunk, {}, saved_flag);
       // Members keep their frames, but can upload them only to a take that some server knows.
-      replicator_.send_without_quorum(chunk);
+      send_without_quorum(chunk, saved_flag);
     }
     // The stores hear of a take, segment or singer no later than the room's members.
     if (!chunks.empty() && description.stop_sequence() == 0) replicator_.send_batches();
@@ -171,6 +172,37 @@ class ChunkingTakeWriter final : public TakeWriter {
   void publish_map() {
     frame_writer_.set_map(placement_.get_map());
     if (other_writers_ != nullptr) other_writers_->set_map(placement_.get_map());
+  }
+
+  /// While `chunk` waits for a quorum, sends it to the replicas that answer, until one has it. It
+  /// stays unsaved.
+  Detached send_without_quorum(pb::Chunk chunk, std::weak_ptr<bool> saved_flag) {
+    while (is_chunk_pending(saved_flag)) {
+      std::vector<Future<Result<pb::AppendResponse>>> calls = append_without_quorum(chunk);
+      for (auto& call : calls) {
+        const Result<pb::AppendResponse> response = co_await call;
+        if (response && std::ranges::count(response->outcomes(), pb::APPEND_WRONG_EPOCH) == 0)
+          co_return;
+      }
+      co_await environment_.scheduler.sleep_for(kDescriptionRetryInterval);
+    }
+  }
+
+  /// Makes no call if the group of `chunk` has a write quorum.
+  std::vector<Future<Result<pb::AppendResponse>>> append_without_quorum(const pb::Chunk& chunk) {
+    std::vector<Future<Result<pb::AppendResponse>>> calls;
+    if (!replicator_.get_map() || is_writable(chunk.room_id())) return calls;
+    const pb::PlacementGroup& group = get_group(*replicator_.get_map(), chunk.room_id());
+    pb::AppendRequest request;
+    *request.add_chunks() = chunk;
+    request.add_group_epochs(group.epoch());
+    for (const StoreIndex index : get_replicas(group)) {
+      const StoreHealth& store = *replicator_.get_health().get_stores()[index];
+      if (environment_.scheduler.now() >= store.accepting_until) continue;
+      calls.push_back(environment_.transport.call<pb::AppendResponse>(store.address, request,
+                                                                      kStoreCallTimeout));
+    }
+    return calls;
   }
 
   Detached send_periodically() {

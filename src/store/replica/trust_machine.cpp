@@ -254,7 +254,8 @@ Future<Status> TrustMachine::load_metadata() {
     metadata_.get_identity().set_node_id(node_id_);
   }
   if (is_from_earlier_release) losses_.assume_unrecorded_loss();
-  if (retires_former_disks_) losses_.retire_losses();
+  // The file can be left over, or from a backup, and so cannot be about the loss of this start.
+  if (retires_former_disks_ && !accepts_data_loss_) losses_.retire_losses();
   if (readmits_disk_)
     log_warning("store {} readmits its disk: repeat the erasures since the loss", node_id_);
   losses_.load_identity();
