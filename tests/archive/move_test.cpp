@@ -4,6 +4,7 @@
 #include "protocol/capture.h"
 #include "store/client/take_catalog.h"
 #include "tests/archive/archive_cluster.h"
+#include "tests/known_issue.h"
 
 namespace cuckoo::archive {
 namespace {
@@ -380,6 +381,25 @@ TEST(ArchiveOutage, OfASilentBucketBrieflyDelaysTakesOnTheStoresAfterOneStoreRes
   const Time start_time = cluster.simulation.world.get_true_time();
   EXPECT_EQ(cluster.wait_for(client.list_room_takes(take_id.room_id, "", 9))->manifests.size(), 1);
   EXPECT_LT(cluster.simulation.world.get_true_time() - start_time, 3s);
+}
+
+TEST(ArchiveOutage, DoesNotAffectTakesOnTheStoresIfASecondStoreRestartsOrIsDown) {
+  for (const bool is_down : {false, true}) {
+    ArchiveCluster cluster;
+    const TakeId take_id = cluster.record_take();
+    cluster.run_for(2s);
+    cluster.start_store(0);
+    ASSERT_TRUE(cluster.wait_until_settled());
+    cluster.kill_store(1);
+    if (!is_down) {
+      cluster.start_store(1);
+      ASSERT_TRUE(cluster.wait_until_settled());
+    }
+    cluster.bucket.faults.is_down = true;
+    EXPECT_KNOWN_ISSUE("MISS-182", EXPECT_TRUE(cluster.verify_take(take_id)));
+    cluster.bucket.faults.is_down = false;
+    EXPECT_TRUE(cluster.verify_take(take_id));
+  }
 }
 
 TEST(ArchiveSettings, NewCoordinatorDoesNotListFromAnotherBucketBeforeItsFirstCheck) {

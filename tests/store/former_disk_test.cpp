@@ -2,6 +2,7 @@
 // erasures are incomplete until an operator retires such disks.
 
 #include "store/replica/take_table.h"
+#include "tests/known_issue.h"
 #include "tests/store/store_cluster.h"
 
 namespace cuckoo::store {
@@ -53,6 +54,13 @@ void retire_former_disks(StoreCluster& cluster) {
   cluster.start_store(0);
   cluster.options.retires_former_disks = false;
   cluster.run_for(10s);
+}
+
+void delete_reports(StoreCluster& cluster) {
+  for (const StoreCluster::Store& store : cluster.stores) {
+    ASSERT_TRUE(cluster.simulation.etcd.get_key_space().commit(
+        {.deletes = {kStoreReportPrefix + store.id}}));
+  }
 }
 
 /// Leaves only those fields of the identity that release 3f11dee7 has too.
@@ -116,10 +124,7 @@ TEST(FormerDisk, ThatAnEarlierReleaseMayHaveGivenUpKeepsErasuresIncomplete) {
   DiskImages images = remove_disks(cluster);
   for (DiskImages* disks : {&former_images, &images})
     std::ranges::for_each(*disks, downgrade_identity);
-  for (const StoreCluster::Store& store : cluster.stores) {
-    ASSERT_TRUE(cluster.simulation.etcd.get_key_space().commit(
-        {.deletes = {kStoreReportPrefix + store.id}}));
-  }
+  delete_reports(cluster);
   start_on_disks(cluster, images);
   EXPECT_FALSE(is_erasure_complete(cluster));
 
@@ -180,6 +185,41 @@ TEST(FormerDisk, AddedAndReplacedStoresNeedNoRetirement) {
       EXPECT_TRUE(is_erasure_complete(cluster));
     }
   }
+}
+
+TEST(FormerDisk, ThatKnowsOnlyAnEarlierLossStopsNoOtherStore) {
+  StoreCluster cluster(4);
+  ASSERT_TRUE(cluster.wait_until_settled());
+  remove_disks(cluster, 1);
+  accept_loss(cluster, 1);
+  cluster.kill_store(0);
+  cluster.run_for(1min);
+  remove_disks(cluster, 1);
+  delete_reports(cluster);
+  accept_loss(cluster, 1);
+  ASSERT_TRUE(cluster.stores[1].service->is_ready());
+
+  cluster.start_store(0);
+  cluster.run_for(1min);
+  EXPECT_KNOWN_ISSUE("MISS-183", EXPECT_TRUE(cluster.stores[1].service->is_ready()));
+}
+
+TEST(FormerDisk, RollbackOfEveryReplicaWithoutEtcdUndoesNoErasure) {
+  StoreCluster cluster;
+  const TakeId take_id = cluster.record_takes(1)[0];
+  cluster.run_for(2s);
+  DiskImages images;
+  for (StoreCluster::Store& store : cluster.stores) images.push_back(store.disk.copy_image());
+  ASSERT_TRUE(is_erasure_complete(cluster));
+  cluster.run_for(10s);
+
+  const auto partition = cluster.simulation.network.add_partition({"store-0", "store-1", "store-2"},
+                                                                  {"etcd-0", "etcd-1", "etcd-2"});
+  start_on_disks(cluster, images);
+  EXPECT_KNOWN_ISSUE("WRONG-184", EXPECT_FALSE(has_second_user(cluster, take_id)));
+  cluster.simulation.network.heal_partition(partition);
+  cluster.run_for(1min);
+  EXPECT_KNOWN_ISSUE("WRONG-184", EXPECT_FALSE(has_second_user(cluster, take_id)));
 }
 
 }  // namespace
