@@ -11,16 +11,12 @@ namespace {
 
 constexpr Duration kControlInterval = 1s;
 constexpr Duration kBootstrapInterval = 200ms;
-/// After a longer gap between two reads of etcd, the stores may have been unable to report.
-constexpr Duration kMaxObservationGap = 4s;
 /// A leader that is unresponsive or disconnected from etcd for this long is replaced even while it
 /// is registered, because a store that receives nothing can still renew its lease. A dead store's
 /// lease expires sooner.
 constexpr Duration kLeaderTimeout = 7s;
 /// The first map waits this long for stores that start together.
 constexpr Duration kFirstMapDelay = 1500ms;
-/// The directory lists a node for this long after its last lease renewal.
-constexpr Duration kMinUnregisteredSilence = 4500ms;
 
 bool has_quarantined_files(const PlacementSnapshot& snapshot, const std::string& node_id) {
   const auto report = snapshot.reports.find(node_id);
@@ -90,7 +86,9 @@ PlacementController::PlacementController(Environment environment,
       directory_(directory),
       replica_(replica),
       synchronizer_(synchronizer),
-      options_(options) {
+      options_(options),
+      failure_detector_(environment.scheduler, environment.key_value_store, directory,
+                        synchronizer.get_peers(), options) {
   control_placement();
 }
 
@@ -121,7 +119,7 @@ Detached PlacementController::control_placement() {
     const MapPointer own_map = replica_.placement.get_map();
     const auto snapshot = co_await read_placement_snapshot(environment_.key_value_store);
     if (!snapshot) continue;
-    const bool has_new_store = observe_reports(*snapshot);
+    const bool has_new_store = failure_detector_.observe_reports(*snapshot);
     has_map = snapshot->map != nullptr;
     if (own_map && own_map->cluster_id() == environment_.etcd_guard.get_cluster_id() &&
         (!has_map || is_newer(*own_map, *snapshot->map))) {
@@ -133,103 +131,6 @@ Detached PlacementController::control_placement() {
     const Time now = environment_.scheduler.now();
     if (!creation_time) creation_time = now + kFirstMapDelay;
     if (has_map || (now >= *creation_time && !has_new_store)) co_await update_map(*snapshot);
-  }
-}
-
-std::optional<bool> PlacementController::check_reachability(
-    const pb::PlacedStore& store, const PlacementSnapshot& snapshot) const {
-  if (!snapshot.map) return std::nullopt;
-  const Time earliest_time = environment_.scheduler.now() - kMaxObservationGap;
-  size_t voter_count = 0;
-  size_t reached_count = 0;
-  for (const pb::PlacedStore& voter : snapshot.map->stores()) {
-    const auto report = snapshot.reports.find(voter.node_id());
-    const auto known = observations_.find(voter.node_id());
-    if (report == snapshot.reports.end() || known == observations_.end() ||
-        known->second.report_time < earliest_time || voter.joining_version() != 0) {
-      continue;
-    }
-    ++voter_count;
-    reached_count +=
-        report->second.map_version() >= store.joining_version() &&
-        std::ranges::count(report->second.unresponsive_addresses(), store.address()) == 0;
-  }
-  if (voter_count == 0) return std::nullopt;
-  return 2 * reached_count >= voter_count;
-}
-
-Duration PlacementController::estimate_silence(const pb::PlacedStore& store,
-                                               const PlacementSnapshot& snapshot) const {
-  std::optional<uint64_t> silence_ms;
-  for (const auto& [node_id, report] : snapshot.reports) {
-    const auto entry = report.silence_durations_ms().find(store.address());
-    if (entry != report.silence_durations_ms().end() && directory_.find_node(node_id) != nullptr)
-      silence_ms = std::min(silence_ms.value_or(UINT64_MAX), entry->second);
-  }
-  return std::max<Duration>(std::chrono::milliseconds(silence_ms.value_or(0)),
-                            kMinUnregisteredSilence);
-}
-
-bool PlacementController::observe_reports(const PlacementSnapshot& snapshot) {
-  const Time now = environment_.scheduler.now();
-  if (now > std::exchange(last_observation_time_, now) + kMaxObservationGap) observations_.clear();
-  const size_t initial_count = observations_.size();
-  for (const auto& [node_id, report] : snapshot.reports) {
-    Observation current{report.disk_id(), report.generation(), now, now};
-    // A dead leader has been silent since before its successor first looked.
-    if (directory_.is_connected() && directory_.find_node(node_id) == nullptr) {
-      current.healthy_time = synchronizer_.get_peers()
-                                 .find_last_answer_time(report.store())
-                                 .value_or(now - estimate_silence(report.store(), snapshot));
-    }
-    Observation& known = observations_.try_emplace(node_id, current).first->second;
-    if (known.disk_id == current.disk_id && known.generation == current.generation) continue;
-    known.disk_id = current.disk_id;
-    known.generation = current.generation;
-    known.report_time = now;
-    if (!check_reachability(report.store(), snapshot).value_or(true)) continue;
-    known.healthy_time = now;
-    known.was_healthy = true;
-  }
-  discount_common_stall();
-  return observations_.size() != initial_count;
-}
-
-Detached PlacementController::synchronize_silence(std::string node_id, pb::StoreReport report) {
-  const std::string key = kStoreSilencePrefix + node_id;
-  const Time observation_time = last_observation_time_;
-  const auto entry = co_await environment_.key_value_store.get(key);
-  const auto known = observations_.find(node_id);
-  if (!entry || known == observations_.end() || observation_time != last_observation_time_)
-    co_return;
-  Time& report_time = known->second.report_time;
-  pb::StoreSilence silence;
-  if (silence.ParseFromString(entry->value) && silence.incarnation() == report.incarnation() &&
-      silence.generation() == report.generation()) {
-    const Duration duration = std::chrono::milliseconds(silence.duration_ms());
-    report_time = std::min(report_time, observation_time - duration);
-    if (duration >= options_.lost_timeout) co_return;
-  }
-  silence.set_incarnation(report.incarnation());
-  silence.set_generation(report.generation());
-  silence.set_duration_ms((observation_time - report_time) / 1ms);
-  const cluster::Transaction update{.conditions = {{key, entry->revision}},
-                                    .puts = {{key, silence.SerializeAsString()}}};
-  std::ignore = co_await environment_.key_value_store.commit(update);
-}
-
-void PlacementController::discount_common_stall() {
-  const Time now = environment_.scheduler.now();
-  std::vector<Observation*> stalled;
-  size_t registered_count = 0;
-  for (auto& [node_id, observation] : observations_) {
-    if (directory_.find_node(node_id) == nullptr) continue;
-    ++registered_count;
-    if (now - observation.report_time > kMaxObservationGap) stalled.push_back(&observation);
-  }
-  if (stalled.size() * 2 <= registered_count) return;
-  for (Observation* observation : stalled) {
-    if (now - observation->healthy_time < options_.absent_timeout) observation->healthy_time = now;
   }
 }
 
@@ -261,32 +162,10 @@ void PlacementController::apply_reports(pb::PlacementMap& map, const PlacementSn
       store.clear_is_draining();
     }
     store.set_drained_disk_id(store.is_draining() ? report.disk_id() : 0);
-    if (store.joining_version() != 0 && check_reachability(store, snapshot).value_or(false)) {
+    if (store.joining_version() != 0 &&
+        failure_detector_.check_reachability(store, snapshot).value_or(false)) {
       store.clear_joining_version();
     }
-  }
-}
-
-void PlacementController::update_stores(pb::PlacementMap& map) {
-  const Time now = environment_.scheduler.now();
-  const size_t present_count = std::count_if(map.stores().begin(), map.stores().end(), is_present);
-  for (int index = 0; index < map.stores_size(); ++index) {
-    pb::PlacedStore& store = *map.mutable_stores(index);
-    Observation& observation =
-        observations_.try_emplace(store.node_id(), Observation{0, 0, now, now}).first->second;
-    const Duration silence = now - observation.report_time;
-    pb::Presence presence = store.presence();
-    const bool is_lost = presence == pb::PRESENCE_LOST;
-    if (!std::exchange(observation.is_lost, is_lost) && is_lost) observation.was_healthy = false;
-    if (now - observation.healthy_time < options_.absent_timeout) {
-      if (observation.was_healthy) presence = pb::PRESENCE_PRESENT;
-    } else if (silence >= options_.lost_timeout && present_count >= kWriteQuorum &&
-               find_lost_partner(map, index) == nullptr) {
-      presence = pb::PRESENCE_LOST;
-    } else {
-      presence = std::max(presence, pb::PRESENCE_ABSENT);
-    }
-    store.set_presence(presence);
   }
 }
 
@@ -302,13 +181,8 @@ Future<> PlacementController::update_map(PlacementSnapshot snapshot) {
     if (entry->revision == 0) map.mutable_damaged_store_ids()->DeleteSubrange(index, 1);
   }
   apply_reports(map, snapshot);
-  update_stores(map);
-  for (const pb::PlacedStore& store : map.stores()) {
-    const auto report = snapshot.reports.find(store.node_id());
-    if (store.presence() != pb::PRESENCE_ABSENT) continue;
-    synchronize_silence(store.node_id(),
-                        report == snapshot.reports.end() ? pb::StoreReport() : report->second);
-  }
+  failure_detector_.update_presence(map);
+  failure_detector_.synchronize_absent_stores(map, snapshot);
   if (snapshot.map) {
     log_presence_changes(*snapshot.map, map);
     std::vector<StoreCondition> conditions;
@@ -335,7 +209,7 @@ Future<> PlacementController::update_map(PlacementSnapshot snapshot) {
     } else {
       update.deletes.push_back(cluster::kDamagedStorePrefix + node_id);
     }
-    observations_.erase(node_id);
+    failure_detector_.remove_store(node_id);
   }
   // After a failure, the next round starts from whatever etcd then holds.
   const auto revision = co_await environment_.key_value_store.commit(update);
