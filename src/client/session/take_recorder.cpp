@@ -181,7 +181,7 @@ bool TakeRecorder::is_finished() const {
 }
 
 bool TakeRecorder::are_missed_takes_declared() const {
-  return std::ranges::all_of(missed_takes_, &spool::SpooledTake::are_missed_takes_declared);
+  return std::ranges::all_of(missed_takes_, &spool::UnknownTakes::are_missed_takes_declared);
 }
 
 size_t TakeRecorder::get_unsaved_count() const {

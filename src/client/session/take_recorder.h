@@ -75,9 +75,9 @@ class TakeRecorder {
   /// Oldest first.
   std::vector<std::shared_ptr<spool::SpooledTake>> takes_;
   /// Null for a listener. It has no frames, so is_finished() does not wait for it.
-  std::shared_ptr<spool::SpooledTake> unknown_takes_;
+  std::shared_ptr<spool::UnknownTakes> unknown_takes_;
   /// The spool's entries for skip_events(), and after end_run() `unknown_takes_` too.
-  std::vector<std::shared_ptr<spool::SpooledTake>> missed_takes_;
+  std::vector<std::shared_ptr<spool::UnknownTakes>> missed_takes_;
 };
 
 }  // namespace cuckoo::session

@@ -34,6 +34,12 @@ bool has_expired_at(const pb::SpoolCheckpoint& checkpoint, int64_t unix_ms) {
   return checkpoint.captured_unix_ms() < unix_ms - (protocol::kUploadPeriod + 24h) / 1ms;
 }
 
+/// Returns null for an ordinary take. UploadingSpool::add_take() chooses the type by the same flag.
+std::shared_ptr<UnknownTakes> as_unknown_takes(const std::shared_ptr<SpooledTake>& take) {
+  if (!take->get_checkpoint().is_for_unknown_takes()) return nullptr;
+  return std::static_pointer_cast<UnknownTakes>(take);
+}
+
 class UploadingSpool final : public Spool, public std::enable_shared_from_this<UploadingSpool> {
  public:
   UploadingSpool(Scheduler& scheduler, Random& random, UploadChannel& channel)
@@ -72,20 +78,21 @@ class UploadingSpool final : public Spool, public std::enable_shared_from_this<U
     return start_log(make_checkpoint(take_id, instance_id, upload_token));
   }
 
-  std::shared_ptr<SpooledTake> open_unknown_takes(TakeId after, uint64_t instance_id,
-                                                  const std::string& upload_token) override {
+  std::shared_ptr<UnknownTakes> open_unknown_takes(TakeId after, uint64_t instance_id,
+                                                   const std::string& upload_token) override {
     pb::SpoolCheckpoint checkpoint = make_checkpoint(after, instance_id, upload_token);
     checkpoint.set_is_for_unknown_takes(true);
-    return start_log(std::move(checkpoint));
+    return as_unknown_takes(start_log(std::move(checkpoint)));
   }
 
-  std::shared_ptr<SpooledTake> declare_missed_takes(TakeId after, uint32_t end_number,
-                                                    uint64_t instance_id,
-                                                    const std::string& upload_token) override {
+  std::shared_ptr<UnknownTakes> declare_missed_takes(TakeId after, uint32_t end_number,
+                                                     uint64_t instance_id,
+                                                     const std::string& upload_token) override {
     pb::SpoolCheckpoint checkpoint = make_checkpoint(after, instance_id, upload_token);
     checkpoint.set_is_for_unknown_takes(true);
     checkpoint.set_end_take_number(end_number);
-    return start_frameless_log(std::move(checkpoint), to_unix_ms(scheduler_.get_wall_time()));
+    return as_unknown_takes(
+        start_frameless_log(std::move(checkpoint), to_unix_ms(scheduler_.get_wall_time())));
   }
 
   void release_take(SpooledTake& take) override {
@@ -123,8 +130,8 @@ class UploadingSpool final : public Spool, public std::enable_shared_from_this<U
     if (space_) status.storage_status = space_->status;
     for (const Entry& entry : entries_) {
       status.unsaved_count += entry.take->get_unsaved_count();
-      const bool is_placeholder = entry.take->get_checkpoint().is_for_unknown_takes() &&
-                                  (!entry.take->is_closed() || entry.take->is_awaiting_seat_loss());
+      const auto run = as_unknown_takes(entry.take);
+      const bool is_placeholder = run && (!run->is_closed() || run->is_awaiting_seat_loss());
       if (!entry.take->is_finished() && !is_placeholder && !is_deferred(entry))
         ++status.pending_take_count;
     }
@@ -141,8 +148,13 @@ class UploadingSpool final : public Spool, public std::enable_shared_from_this<U
   std::shared_ptr<SpooledTake> add_take(pb::SpoolCheckpoint checkpoint,
                                         std::shared_ptr<TakeLog> log) {
     schedule_checkpoints();
-    entries_.push_back(
-        {std::make_shared<SpooledTake>(totals_, std::move(checkpoint), std::move(log))});
+    if (checkpoint.is_for_unknown_takes()) {
+      entries_.push_back(
+          {std::make_shared<UnknownTakes>(totals_, std::move(checkpoint), std::move(log))});
+    } else {
+      entries_.push_back(
+          {std::make_shared<SpooledTake>(totals_, std::move(checkpoint), std::move(log))});
+    }
     return entries_.back().take;
   }
 
@@ -217,7 +229,7 @@ class UploadingSpool final : public Spool, public std::enable_shared_from_this<U
     return take;
   }
 
-  void declare_unknown_takes(SpooledTake& run, const pb::UploadResponse& response) {
+  void declare_unknown_takes(UnknownTakes& run, const pb::UploadResponse& response) {
     const uint64_t instance_id = run.get_checkpoint().declaration().instance_id();
     const uint32_t end_number = run.get_checkpoint().end_take_number();
     uint32_t last_listed_number = response.last_listed_take_number();
@@ -292,7 +304,8 @@ class UploadingSpool final : public Spool, public std::enable_shared_from_this<U
       const Result<pb::UploadResponse> response =
           co_await channel_.send_upload(take->get_checkpoint().upload_token(), request);
       if (spool.expired()) co_return;
-      if (response && request.lists_undeclared_takes()) declare_unknown_takes(*take, *response);
+      if (response && request.lists_undeclared_takes())
+        declare_unknown_takes(*as_unknown_takes(take), *response);
       const auto entry = std::ranges::find(entries_, take, &Entry::take);
       if (entry != entries_.end()) apply_response(*entry, request, response);
     }
@@ -326,7 +339,7 @@ class UploadingSpool final : public Spool, public std::enable_shared_from_this<U
       if (!request.runs().empty())
         upload_frame_count_ = std::min(upload_frame_count_ * 2, protocol::kMaxUploadFrames);
       entry.take->finish_upload(request, *response);
-      if (entry.take->is_awaiting_seat_loss())
+      if (const auto run = as_unknown_takes(entry.take); run && run->is_awaiting_seat_loss())
         entry.retry_time = scheduler_.now() + kSeatPollInterval;
       return;
     }

@@ -4,7 +4,7 @@
 
 #include "base/random.h"
 #include "base/scheduler.h"
-#include "client/spool/spooled_take.h"
+#include "client/spool/unknown_takes.h"
 #include "client/spool/upload_channel.h"
 
 namespace cuckoo::spool {
@@ -53,13 +53,13 @@ class Spool {
   /// that begins meanwhile. Returns an entry for the takes above `after.number`. Once that is
   /// closed and released, or recovered, the spool asks the coordinators for them and declares them,
   /// until the run has lost its seat.
-  virtual std::shared_ptr<SpooledTake> open_unknown_takes(TakeId after, uint64_t instance_id,
-                                                          const std::string& upload_token) = 0;
+  virtual std::shared_ptr<UnknownTakes> open_unknown_takes(TakeId after, uint64_t instance_id,
+                                                           const std::string& upload_token) = 0;
   /// The same, at once, for the takes above `after.number` and below `end_number`, in which the run
   /// captured nothing because it missed their events.
-  virtual std::shared_ptr<SpooledTake> declare_missed_takes(TakeId after, uint32_t end_number,
-                                                            uint64_t instance_id,
-                                                            const std::string& upload_token) = 0;
+  virtual std::shared_ptr<UnknownTakes> declare_missed_takes(TakeId after, uint32_t end_number,
+                                                             uint64_t instance_id,
+                                                             const std::string& upload_token) = 0;
   /// Calls SpooledTake::release_for_upload(), and starts uploading.
   virtual void release_take(SpooledTake& take) = 0;
   /// The same with SpooledTake::release_frames().

@@ -103,11 +103,6 @@ void SpooledTake::report_not_found(const Error& error) {
                                get_unsaved_count(), error.message)});
 }
 
-void SpooledTake::set_observer(FrameObserver* observer) {
-  observer_ = observer;
-  for (const auto& take : missed_takes_) take->observer_ = observer;
-}
-
 void SpooledTake::set_upload_token(const std::string& upload_token) {
   checkpoint_.set_upload_token(upload_token);
   has_changed_ = true;
@@ -118,25 +113,14 @@ void SpooledTake::set_token_rejected(bool is_rejected) {
   checkpoint_.set_is_token_rejected(is_rejected);
 }
 
-void SpooledTake::exclude_known_takes(uint32_t take_number, WallTime now) {
-  checkpoint_.set_take_number(std::max(checkpoint_.take_number(), take_number));
+void SpooledTake::set_take_number(uint32_t take_number) {
+  checkpoint_.set_take_number(take_number);
   has_changed_ = true;
-  write_checkpoint(now);
 }
 
-void SpooledTake::exclude_all_takes() {
+void SpooledTake::close_without_declaration() {
   is_closed_ = has_changed_ = true;
   checkpoint_.set_is_declared(true);
-}
-
-void SpooledTake::add_missed_take(std::shared_ptr<SpooledTake> take) {
-  take->observer_ = observer_;
-  missed_takes_.push_back(std::move(take));
-}
-
-bool SpooledTake::are_missed_takes_declared() const {
-  return (is_finished() || is_awaiting_seat_loss_) &&
-         std::ranges::all_of(missed_takes_, &SpooledTake::is_finished);
 }
 
 void SpooledTake::add_frame(Stamp stamp, ByteSpan payload) {
@@ -203,11 +187,7 @@ void SpooledTake::release_frames(Stamp end_stamp) {
 pb::UploadRequest SpooledTake::make_upload(size_t max_frame_count) const {
   pb::UploadRequest request;
   request.set_take_number(checkpoint_.take_number());
-  request.set_lists_undeclared_takes(frames_.is_empty() && checkpoint_.is_for_unknown_takes());
-  // A run that goes on lists only up to an end_take_number.
-  request.set_has_instance_ended(request.lists_undeclared_takes() &&
-                                 checkpoint_.end_take_number() == 0);
-  if (frames_.is_empty() && !request.lists_undeclared_takes()) {
+  if (frames_.is_empty()) {
     if (needs_declaration()) {
       *request.mutable_declaration() = checkpoint_.declaration();
     } else {
@@ -251,21 +231,9 @@ void SpooledTake::finish_upload(const pb::UploadRequest& request,
   remove_settled_frames();
   if (request.has_declaration()) mark_declared();
   if (!request.counted_ranges().empty()) settle_missing_frames(response.missing_frame_count());
-  if (request.lists_undeclared_takes()) finish_listing(response);
-}
-
-void SpooledTake::finish_listing(const pb::UploadResponse& response) {
-  const bool is_exhausted =
-      response.undeclared_take_numbers().empty() && response.last_listed_take_number() == 0;
-  const uint32_t end_number = checkpoint_.end_take_number();
-  is_awaiting_seat_loss_ = is_exhausted && end_number == 0 && response.has_seat();
-  if (is_exhausted ? !is_awaiting_seat_loss_
-                   : end_number != 0 && checkpoint_.take_number() + 1 >= end_number)
-    exclude_all_takes();
 }
 
 void SpooledTake::abandon_upload(const pb::UploadRequest& request, std::string_view cause) {
-  if (request.lists_undeclared_takes()) return exclude_all_takes();
   if (!request.counted_ranges().empty())
     return settle_missing_frames(count_frames(request.counted_ranges()));
   if (request.has_declaration()) {

@@ -13,24 +13,16 @@ class SpooledTake {
  public:
   /// `log` is null if the spool has no storage.
   SpooledTake(FrameTotals& totals, pb::SpoolCheckpoint checkpoint, std::shared_ptr<TakeLog> log);
+  virtual ~SpooledTake() = default;
 
   /// Adds the frames of a log, notes the declared ones that it lacks, and releases all.
   /// Unless `is_end_known`, or `exit_slot` is that of the log's end, the take is never declared.
   void recover_frames(std::map<Stamp, std::string> payloads, bool is_end_known = true,
                       std::optional<uint32_t> exit_slot = {});
 
-  /// Also applies to the takes of add_missed_take().
-  void set_observer(FrameObserver* observer);
+  virtual void set_observer(FrameObserver* observer) { observer_ = observer; }
   void set_upload_token(const std::string& upload_token);
   void set_token_rejected(bool is_rejected);
-
-  /// These two are for the entry of Spool::open_unknown_takes(). The run knows every take up to
-  /// `take_number`; the run has ended, and knows every take.
-  void exclude_known_takes(uint32_t take_number, WallTime now);
-  void exclude_all_takes();
-  /// `take` is one of those that this entry stands for.
-  void add_missed_take(std::shared_ptr<SpooledTake> take);
-  [[nodiscard]] bool are_missed_takes_declared() const;
 
   /// Requires !is_closed(), and a stamp above all earlier ones.
   void add_frame(Stamp stamp, ByteSpan payload);
@@ -61,8 +53,6 @@ class SpooledTake {
     return is_closed_ && frames_.is_empty() && !needs_declaration() &&
            checkpoint_.missing_ranges().empty();
   }
-  /// The ended run owes nothing now, but still has its seat.
-  [[nodiscard]] bool is_awaiting_seat_loss() const { return is_awaiting_seat_loss_; }
   [[nodiscard]] size_t get_unsaved_count() const { return frames_.get_unsaved_count(); }
 
   [[nodiscard]] bool needs_upload() const {
@@ -70,10 +60,10 @@ class SpooledTake {
   }
   /// Requires needs_upload(). Has the oldest released frames, or after those the declaration, or
   /// after that the missing ranges.
-  [[nodiscard]] pb::UploadRequest make_upload(size_t max_frame_count) const;
-  void finish_upload(const pb::UploadRequest& request, const pb::UploadResponse& response);
+  [[nodiscard]] virtual pb::UploadRequest make_upload(size_t max_frame_count) const;
+  virtual void finish_upload(const pb::UploadRequest& request, const pb::UploadResponse& response);
   /// Gives up everything that `request` had, because the servers will never accept it.
-  void abandon_upload(const pb::UploadRequest& request, std::string_view cause);
+  virtual void abandon_upload(const pb::UploadRequest& request, std::string_view cause);
   /// Tells the observer, once, that the servers do not find the take. The frames are kept.
   void report_not_found(const Error& error);
 
@@ -81,6 +71,13 @@ class SpooledTake {
   void write_checkpoint(WallTime now);
   /// Adds what the next frame will touch.
   void list_working_set(WorkingSet& working_set) const;
+
+ protected:
+  [[nodiscard]] FrameObserver* get_observer() const { return observer_; }
+  [[nodiscard]] bool has_frames() const { return !frames_.is_empty(); }
+  void set_take_number(uint32_t take_number);
+  /// Closes the take, which then owes no declaration.
+  void close_without_declaration();
 
  private:
   /// Without a declaration the stem stays incomplete.
@@ -96,7 +93,6 @@ class SpooledTake {
   /// Call it after each change that a recovery cannot derive from the frames.
   void force_checkpoint();
   void check_durability();
-  void finish_listing(const pb::UploadResponse& response);
   void settle_frame(PendingFrame& frame, bool is_saved);
   void remove_settled_frames();
   void mark_declared();
@@ -109,12 +105,10 @@ class SpooledTake {
   bool is_released_ = false;
   bool has_changed_ = true;
   bool is_recovered_ = false;
-  bool is_awaiting_seat_loss_ = false;
   bool has_reported_spool_error_ = false;
   bool has_reported_not_found_ = false;
   pb::SpoolCheckpoint checkpoint_;
   std::shared_ptr<TakeLog> log_;
-  std::vector<std::shared_ptr<SpooledTake>> missed_takes_;
 };
 
 }  // namespace cuckoo::spool
