@@ -66,6 +66,7 @@ class CoordinatorService final : public Coordinator {
         room_router_(environment, monitor_, locator_, recovery_),
         room_eraser_(environment, index_, feed_, room_router_),
         take_reader_(environment.scheduler, confirmation_, *store_),
+        frame_reader_(*store_, take_reader_),
         cluster_api_(environment, directory, monitor_, index_, *store_, roster_,
                      [this] { return is_overloaded(); }),
         room_api_(confirmation_.get_environment(), authenticator_, admission_, room_router_, index_,
@@ -73,13 +74,14 @@ class CoordinatorService final : public Coordinator {
         member_reader_(confirmation_.get_environment()),
         invitation_api_(confirmation_.get_environment(), authenticator_, room_api_, member_reader_),
         kept_file_cleaner_(environment.scheduler, directory, take_reader_, options.object_store),
-        take_api_(environment.scheduler, room_eraser_, *store_, take_reader_, kept_file_cleaner_),
+        take_api_(environment.scheduler, room_eraser_, *store_, take_reader_, frame_reader_,
+                  kept_file_cleaner_),
         link_access_(environment.scheduler, take_reader_, options.cdn_max_age),
         link_api_(environment, authenticator_, *store_, take_reader_, member_reader_,
                   annotation_queue_),
         saved_mix_api_(environment.scheduler, *store_, take_reader_, annotation_queue_),
         share_page_(environment.scheduler, authenticator_, link_access_, take_reader_, options),
-        render_queue_(environment.scheduler, take_reader_, std::move(options.render_workers)),
+        render_queue_(environment.scheduler, frame_reader_, std::move(options.render_workers)),
         file_server_(render_queue_),
         download_api_(take_reader_, render_queue_, file_server_),
         rendition_api_(take_reader_, render_queue_, file_server_, options.object_store,
@@ -213,6 +215,7 @@ class CoordinatorService final : public Coordinator {
   RoomRouter room_router_;
   RoomEraser room_eraser_;
   TakeReader take_reader_;
+  FrameReader frame_reader_;
   ClusterApi cluster_api_;
   RoomApi room_api_;
   MemberReader member_reader_;

@@ -2,6 +2,7 @@
 
 #include <future>
 
+#include "coordinator/downloads/stem_error.h"
 #include "protocol/api/frames.h"
 
 namespace cuckoo::coordinator {
@@ -13,7 +14,7 @@ constexpr unsigned kThreadsPerTask = 4;
 Error make_stopping_error() { return {ErrorCode::kUnavailable, "the coordinator is stopping"}; }
 }  // namespace
 
-RenderQueue::RenderQueue(Scheduler& scheduler, TakeReader& reader, RenderWorkers workers)
+RenderQueue::RenderQueue(Scheduler& scheduler, FrameReader& reader, RenderWorkers workers)
     : scheduler_(scheduler),
       reader_(reader),
       workers_(std::move(workers)),

@@ -4,8 +4,8 @@
 
 #include "base/semaphore.h"
 #include "coordinator/coordinator.h"
+#include "coordinator/downloads/frame_reader.h"
 #include "coordinator/downloads/shared_renderings.h"
-#include "coordinator/downloads/take_reader.h"
 
 namespace cuckoo::coordinator {
 
@@ -19,7 +19,7 @@ class RenderQueue {
   /// For what no response waits for.
   static constexpr int kBackgroundRank = std::numeric_limits<int>::max();
 
-  RenderQueue(Scheduler& scheduler, TakeReader& reader, RenderWorkers workers);
+  RenderQueue(Scheduler& scheduler, FrameReader& reader, RenderWorkers workers);
   /// Fails the renderings that are running.
   ~RenderQueue();
 
@@ -82,7 +82,7 @@ class RenderQueue {
   Future<> submit_task(int rank, std::function<void()> task);
 
   Scheduler& scheduler_;
-  TakeReader& reader_;
+  FrameReader& reader_;
   RenderWorkers workers_;
   /// Each has one permit fewer than the previous one, and its holders take that one's too.
   Semaphore free_workers_;

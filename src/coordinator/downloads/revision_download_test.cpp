@@ -104,7 +104,8 @@ TEST_F(RevisionDownloadTest, AFragmentedStemIsRenderedToItsEnd) {
 TEST_F(RevisionDownloadTest, ARenderingIsCancelledWhenItsQueueIsDestroyed) {
   TakeReader reader(coordinator_.node.process, coordinator_.node.key_value_store,
                     cluster_.get_client());
-  std::optional<RenderQueue> queue(std::in_place, coordinator_.node.process, reader,
+  FrameReader frame_reader(cluster_.get_client(), reader);
+  std::optional<RenderQueue> queue(std::in_place, coordinator_.node.process, frame_reader,
                                    workers_.make_workers(1));
   const exporting::Take take = queue->make_take({}, {}, [] { return false; });
   EXPECT_TRUE(exporting::render_whole_file(take, std::nullopt, exporting::AudioFormat::kOggOpus));

@@ -24,10 +24,11 @@ Result<http::Response> make_frames_response(const ApiRequest& request, Result<st
 }  // namespace
 
 TakeApi::TakeApi(Scheduler& scheduler, RoomEraser& room_eraser, store::StoreClient& store,
-                 TakeReader& reader, KeptFileCleaner& cleaner)
+                 TakeReader& reader, FrameReader& frame_reader, KeptFileCleaner& cleaner)
     : room_eraser_(room_eraser),
       store_(store),
       reader_(reader),
+      frame_reader_(frame_reader),
       cleaner_(cleaner),
       frame_reads_(scheduler, kMaxConcurrentFrameReads) {}
 
@@ -111,8 +112,8 @@ ApiReply TakeApi::delete_take(ApiRequest request) {
 
 ApiReply TakeApi::list_frames(ApiRequest request) {
   co_await frame_reads_.acquire_permit();
-  auto page = co_await reader_.list_frames(request.take_id, request.revision,
-                                           request.get_text("page_token"));
+  auto page = co_await frame_reader_.list_frames(request.take_id, request.revision,
+                                                 request.get_text("page_token"));
   frame_reads_.release_permit();
   co_return make_frames_response(request, std::move(page));
 }
@@ -129,7 +130,7 @@ ApiReply TakeApi::read_frames(ApiRequest request) {
                                     static_cast<uint32_t>(*frame_count)};
   for (bool is_known_finished = false;; is_known_finished = true) {
     co_await frame_reads_.acquire_permit();
-    auto page = co_await reader_.read_frames(request.take_id, range, request.revision);
+    auto page = co_await frame_reader_.read_frames(request.take_id, range, request.revision);
     frame_reads_.release_permit();
     if (is_known_finished || !page.has_error(ErrorCode::kNotFound))
       co_return make_frames_response(request, std::move(page));

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "base/semaphore.h"
+#include "coordinator/downloads/frame_reader.h"
 #include "coordinator/downloads/kept_file_cleaner.h"
 #include "coordinator/http/api_router.h"
 #include "coordinator/rooms/room_eraser.h"
@@ -11,7 +12,7 @@ namespace cuckoo::coordinator {
 class TakeApi {
  public:
   TakeApi(Scheduler& scheduler, RoomEraser& room_eraser, store::StoreClient& store,
-          TakeReader& reader, KeptFileCleaner& cleaner);
+          TakeReader& reader, FrameReader& frame_reader, KeptFileCleaner& cleaner);
 
   void add_routes(ApiRouter& router);
 
@@ -28,6 +29,7 @@ class TakeApi {
   RoomEraser& room_eraser_;
   store::StoreClient& store_;
   TakeReader& reader_;
+  FrameReader& frame_reader_;
   KeptFileCleaner& cleaner_;
   Semaphore frame_reads_;
 };

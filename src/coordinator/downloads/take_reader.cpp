@@ -2,13 +2,12 @@
 
 #include <fmt/core.h>
 
-#include "base/check.h"
+#include "coordinator/downloads/page_position.h"
 #include "coordinator/http/api_router.h"
 #include "coordinator/http/api_views.h"
 #include "coordinator/index/room_index.h"
 #include "coordinator/timeout.h"
 #include "mixer/commands/room_record.h"
-#include "store/client/stem_ranges.h"
 
 namespace cuckoo::coordinator {
 namespace {
@@ -22,120 +21,17 @@ const pb::TakeDescription* find_listed_take(const Result<VersionedRecord>& room,
   return room ? mixer::find_open_take(room->record, number) : nullptr;
 }
 
-/// A page token: `Count` numbers, each followed by a dot, and then a suffix: the store's own token,
-/// or a revision above 1.
-template <size_t Count>
-struct PagePosition {
-  std::array<uint32_t, Count> numbers{};
-  std::string suffix;
-};
-
-template <size_t Count>
-Result<PagePosition<Count>> parse_page_token(std::string_view token) {
-  PagePosition<Count> position;
-  if (token.empty()) return position;
-  for (uint32_t& number : position.numbers) {
-    const size_t size = token.find('.');
-    const auto value = api::parse_number<uint32_t>(token.substr(0, size));
-    if (!value || size == std::string_view::npos) return make_page_token_error();
-    number = *value;
-    token.remove_prefix(size + 1);
-  }
-  position.suffix = token;
-  return position;
-}
-
-/// Concatenated messages merge, so one reused frame serializes them all without an allocation.
-void append_frames(MemberId member_id, const pb::StemPage& stem_page,
-                   std::optional<Stamp> end_stamp, std::string& page_bytes) {
-  api::FramePage page;
-  api::Frame& view = *page.add_frames();
-  view.set_member_id(member_id);
-  page_bytes.reserve(page_bytes.size() + stem_page.payloads().size() * 9 / 8);
-  for (const store::StemFrame& frame : store::list_stem_frames(stem_page)) {
-    if (end_stamp && frame.stamp >= *end_stamp) break;
-    view.set_segment(frame.stamp.segment);
-    view.set_frame_index(frame.stamp.frame_index);
-    view.mutable_payload()->assign(frame.payload);
-    page.AppendToString(&page_bytes);
-  }
-}
-
-/// A saved frame shows that an abandoned take was played up to it. Stores list holes only up to
-/// `abandoned_tick`. Requires stems whose ranges are not truncated.
-void extend_abandoned_holes(pb::Manifest& manifest) {
-  pb::TakeDescription description = manifest.description();
-  const auto& segments = description.segments();
-  int64_t end_tick = description.abandoned_tick();
-  for (const pb::Stem& stem : manifest.stems()) {
-    if (stem.ranges().empty()) continue;
-    const pb::FrameRange& range = *stem.ranges().rbegin();
-    const auto segment = std::ranges::find(segments, range.segment(), &pb::Segment::sequence);
-    if (segment == segments.end() || segment + 1 == segments.end()) continue;
-    const int64_t range_end_tick = int64_t{segment->start_tick()} + range.first_frame_index() +
-                                   range.frame_count() - segment->start_frame_index();
-    end_tick = std::max(end_tick, std::min<int64_t>(range_end_tick, segment[1].start_tick()));
-  }
-  description.set_abandoned_tick(end_tick);
-  for (pb::Stem& stem : *manifest.mutable_stems())
-    store::restore_stem_ranges(description, stem.ranges(), stem);
-}
-
 }  // namespace
-
-Error convert_stem_error(Error error) {
-  if (error.code != ErrorCode::kNotFound) return error;
-  return {ErrorCode::kUnavailable, "the take has changed during the request: " + error.message};
-}
-
-Result<api::FramePage> parse_frame_page(const Result<std::string>& bytes) {
-  if (!bytes) return bytes.error();
-  api::FramePage page;
-  CUCKOO_CHECK(page.ParseFromString(*bytes));
-  return page;
-}
 
 TakeReader::TakeReader(Scheduler& scheduler, cluster::KeyValueStore& key_value_store,
                        store::StoreClient& store)
     : scheduler_(scheduler),
       key_value_store_(key_value_store),
       store_(store),
-      scanned_stems_(scheduler, [](const std::string& bytes) { return bytes.size(); }),
+      range_restorer_(scheduler, store),
       snapshots_(scheduler, store, [this](TakeId take_id, uint32_t revision) {
         return read_sealed_take(take_id, revision, RangeListing::kComplete);
       }) {}
-
-Future<Result<std::string>> TakeReader::scan_stem(TakeId take_id, uint32_t revision,
-                                                  MemberId member_id) {
-  pb::Stem stem;
-  for (Stamp stamp;;) {
-    const Result<pb::StemPage> page =
-        co_await store_.read_stem(take_id, member_id, stamp, store::kMaxFramesPerPage, revision);
-    if (!page) co_return convert_stem_error(page.error());
-    for (const store::StemFrame& frame : store::list_stem_frames(*page))
-      protocol::append_position(*stem.mutable_ranges(), frame.stamp.segment,
-                                frame.stamp.frame_index);
-    if (!page->has_more()) co_return stem.SerializeAsString();
-    stamp = store::get_next_stamp(*page);
-  }
-}
-
-Future<Status> TakeReader::restore_truncated_stems(TakeId take_id, pb::Manifest* manifest) {
-  for (pb::Stem& stem : *manifest->mutable_stems()) {
-    if (!stem.are_ranges_truncated()) continue;
-    Future<Result<std::string>> pending_scan = scanned_stems_.get_or_render(
-        stem.sha256(), [] { return false; },
-        [&](const AbandonmentCheck&) {
-          return scan_stem(take_id, manifest->revision(), stem.member_id());
-        });
-    const Result<std::string> bytes = co_await pending_scan;
-    if (!bytes) co_return bytes.error();
-    pb::Stem scanned;
-    CUCKOO_CHECK(scanned.ParseFromString(*bytes));
-    store::restore_stem_ranges(manifest->description(), std::move(*scanned.mutable_ranges()), stem);
-  }
-  co_return Status();
-}
 
 Future<Result<api::Take>> TakeReader::get_take(TakeId take_id, uint32_t revision,
                                                RangeListing listing) {
@@ -194,9 +90,8 @@ Future<Result<api::Take>> TakeReader::read_sealed_take(TakeId take_id, uint32_t 
   Result<pb::Manifest> manifest = co_await store_.get_manifest(take_id, revision);
   if (!manifest) co_return manifest.error();
   if (listing == RangeListing::kComplete) {
-    const Status status = co_await restore_truncated_stems(take_id, &*manifest);
+    const Status status = co_await range_restorer_.restore_ranges(take_id, &*manifest);
     if (!status) co_return status.error();
-    if (manifest->description().has_abandoned_tick()) extend_abandoned_holes(*manifest);
   }
   co_return make_finished_take_view(*manifest);
 }
@@ -282,56 +177,6 @@ Future<Result<api::TakePage>> TakeReader::list_room_takes(RoomId room_id, std::s
   }
   for (auto& [number, summary] : summaries) *page.add_takes() = std::move(summary);
   co_return page;
-}
-
-Future<Result<std::string>> TakeReader::list_frames(TakeId take_id, uint32_t revision,
-                                                    std::string page_token) {
-  const auto position = parse_page_token<3>(page_token);
-  if (!position) co_return position.error();
-  const auto& numbers = position->numbers;
-  if (!page_token.empty()) {
-    const auto token_revision =
-        position->suffix.empty() ? 1 : api::parse_number<uint32_t>(position->suffix);
-    if (revision == store::kNewestRevision) revision = token_revision.value_or(0);
-    if (revision == 0 || revision != token_revision) co_return make_page_token_error();
-  }
-  const Result<api::Take> take = co_await get_finished_take(take_id, revision);
-  if (!take) co_return take.error();
-  revision = take->revision();
-  const std::string suffix = revision == 1 ? "" : std::to_string(revision);
-  const auto stem = std::ranges::lower_bound(take->stems(), numbers[0], {}, &api::Stem::member_id);
-  api::FramePage page;
-  if (stem == take->stems().end()) co_return page.SerializeAsString();
-  const MemberId member_id = stem->member_id();
-  const Stamp first_stamp = member_id == numbers[0] ? Stamp{numbers[1], numbers[2]} : Stamp{};
-  Result<pb::StemPage> stem_page = co_await store_.read_stem(take_id, member_id, first_stamp,
-                                                             store::kMaxFramesPerPage, revision);
-  if (!stem_page) co_return convert_stem_error(stem_page.error());
-  if (stem_page->has_more()) {
-    const Stamp next = store::get_next_stamp(*stem_page);
-    page.set_next_page_token(
-        fmt::format("{}.{}.{}.{}", member_id, next.segment, next.frame_index, suffix));
-  } else if (stem + 1 != take->stems().end()) {
-    page.set_next_page_token(fmt::format("{}.0.0.{}", member_id + 1, suffix));
-  }
-  std::string page_bytes = page.SerializeAsString();
-  append_frames(member_id, *stem_page, std::nullopt, page_bytes);
-  co_return std::move(page_bytes);
-}
-
-Future<Result<std::string>> TakeReader::read_frames(TakeId take_id, exporting::FrameRange range,
-                                                    uint32_t revision) {
-  const Stamp end_stamp{range.segment, range.first_frame_index + range.frame_count};
-  std::string page_bytes;
-  for (Stamp stamp{range.segment, range.first_frame_index}; stamp < end_stamp;) {
-    Result<pb::StemPage> stem_page = co_await store_.read_stem(
-        take_id, range.member_id, stamp, end_stamp.frame_index - stamp.frame_index, revision);
-    if (!stem_page) co_return stem_page.error();
-    append_frames(range.member_id, *stem_page, end_stamp, page_bytes);
-    if (!stem_page->has_more()) break;
-    stamp = store::get_next_stamp(*stem_page);
-  }
-  co_return std::move(page_bytes);
 }
 
 }  // namespace cuckoo::coordinator

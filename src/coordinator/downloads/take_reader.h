@@ -1,6 +1,6 @@
 #pragma once
 
-#include "coordinator/downloads/render_cache.h"
+#include "coordinator/downloads/stem_range_restorer.h"
 #include "coordinator/downloads/take_snapshots.h"
 #include "coordinator/export/export.h"
 #include "protocol/api/api.pb.h"
@@ -10,17 +10,11 @@ namespace cuckoo::coordinator {
 
 struct ApiRequest;
 
-Result<api::FramePage> parse_frame_page(const Result<std::string>& bytes);
-
-/// For a failed read of a stem that the request has seen in its take. If a removal has come
-/// between, the take may still exist, and only a repeated request can tell.
-Error convert_stem_error(Error error);
-
 /// A manifest lists only the first ranges of a very fragmented stem. kComplete reads the frames of
 /// such a stem to list them all.
 enum class RangeListing { kAsStored, kComplete };
 
-/// Reads takes: finished ones from the stores, and open ones from their room's record.
+/// Reads the metadata of takes: finished ones from the stores, open ones from their room's record.
 class TakeReader {
  public:
   TakeReader(Scheduler& scheduler, cluster::KeyValueStore& key_value_store,
@@ -42,27 +36,16 @@ class TakeReader {
   Future<Result<api::TakePage>> list_room_takes(RoomId room_id, std::string page_token,
                                                 size_t limit);
 
-  /// These return a serialized api::FramePage. The first lists by member id and then by stamp,
-  /// and its later pages keep the revision of the first.
-  Future<Result<std::string>> list_frames(TakeId take_id, uint32_t revision,
-                                          std::string page_token);
-  Future<Result<std::string>> read_frames(TakeId take_id, exporting::FrameRange range,
-                                          uint32_t revision);
-
  private:
   Future<Result<api::Take>> read_sealed_take(TakeId take_id, uint32_t revision,
                                              RangeListing listing);
   /// Events and erasures follow the record, so without a fault they agree with the take's state.
   Future<> wait_for_record_update(TakeId take_id);
-  Future<Status> restore_truncated_stems(TakeId take_id, pb::Manifest* manifest);
-  /// Returns a serialized pb::Stem with only `ranges`.
-  Future<Result<std::string>> scan_stem(TakeId take_id, uint32_t revision, MemberId member_id);
 
   Scheduler& scheduler_;
   cluster::KeyValueStore& key_value_store_;
   store::StoreClient& store_;
-  /// Results of scan_stem(), by the stem's hash.
-  RenderCache<std::string> scanned_stems_;
+  StemRangeRestorer range_restorer_;
   TakeSnapshots snapshots_;
 };
 
