@@ -4,11 +4,13 @@
 
 #include "base/mix_loop.h"
 #include "base/receipt_range.h"
-#include "mixer/realtime/mix_batch.h"
+#include "mixer/realtime/datagram_router.h"
+#include "mixer/realtime/room_schedule.h"
 
 namespace cuckoo::mixer {
 
-/// Routes a socket's datagrams to its rooms, and mixes each room when it is due.
+/// The loop of one mix thread: each poll runs the control thread's tasks, and then sends the
+/// heartbeats or mixes a batch of due rooms.
 ///
 /// The control thread uses only the constructor, the queues and the two atomic getters. It
 /// calls the other functions from tasks, and keeps rooms and sessions alive while they are added.
@@ -21,8 +23,13 @@ class MixThread final : public MixLoop {
             DatagramSender& socket, std::unique_ptr<engine::MixEngine> engine, size_t seat_limit,
             size_t session_capacity);
 
-  void prefetch_receivers(std::span<const ByteSpan> datagrams) override;
-  void receive_datagram(Time arrival_time, const SocketAddress& source, ByteSpan datagram) override;
+  void prefetch_receivers(std::span<const ByteSpan> datagrams) override {
+    router_.prefetch_receivers(datagrams);
+  }
+  void receive_datagram(Time arrival_time, const SocketAddress& source,
+                        ByteSpan datagram) override {
+    router_.receive_datagram(arrival_time, source, datagram);
+  }
   Time poll(Time now) override;
 
   ThreadContext& get_context() { return context_; }
@@ -45,24 +52,11 @@ class MixThread final : public MixLoop {
   /// No other session's id may equal this one's modulo the session capacity.
   void swap_session(MixRoom& room, size_t seat_index, std::shared_ptr<MemberSession>& session);
   /// Must follow anything that can change room.get_due_time().
-  void reschedule_room(const MixRoom& room) {
-    due_times_[room.schedule_index] = room.get_due_time();
-  }
+  void reschedule_room(const MixRoom& room) { schedule_.reschedule_room(room); }
 
  private:
-  bool receive_uplink(Time arrival_time, const SocketAddress& source, ByteSpan datagram);
-  bool receive_heartbeat(Time arrival_time, ByteSpan datagram);
-  bool receive_relayed_packet(Time arrival_time, ByteSpan datagram);
-  bool receive_hello(Time arrival_time, const SocketAddress& source, ByteSpan datagram);
-  [[nodiscard]] MixRoom* find_room(RoomId room_id) const;
-  [[nodiscard]] MemberSession* find_session(uint32_t session_id) const;
-  void unregister_session(const MemberSession* session);
   void run_tasks(Time now);
   void send_heartbeats(Time now);
-  /// Sets due_indices_ and nearly_due_indices_. Returns the earliest due time of the other rooms.
-  Time find_due_rooms(Time now);
-  /// The most urgent due rooms, and then rooms that are nearly due.
-  MixBatch select_batch(Time now);
   void mix_due_rooms(Time now);
   /// Returns when to poll next.
   Time run_due_work(Time now);
@@ -73,17 +67,8 @@ class MixThread final : public MixLoop {
   std::atomic<size_t> completed_task_count_ = 0;
   std::atomic<bool> is_short_of_cpu_ = false;
 
-  /// Indexed by session id modulo the size.
-  std::vector<MemberSession*> sessions_;
-  /// Sorted by id.
-  std::vector<std::pair<RoomId, MixRoom*>> room_index_;
-  /// Both are indexed by MixRoom::schedule_index. A scan of about a thousand times costs less than
-  /// keeping a heap in order.
-  std::vector<MixRoom*> rooms_;
-  std::vector<Time> due_times_;
-  std::vector<uint32_t> due_indices_;
-  /// Rooms that may be mixable, although they are not due.
-  std::vector<uint32_t> nearly_due_indices_;
+  RoomSchedule schedule_;
+  DatagramRouter router_;
 
   std::optional<Time> last_poll_;
   /// For how long this thread has run without getting a task.
