@@ -1,7 +1,7 @@
 #pragma once
 
 #include "store/replica/blob_copier.h"
-#include "store/replica/manifest_builder.h"
+#include "store/replica/open_take_hasher.h"
 
 namespace cuckoo::store {
 
@@ -29,9 +29,7 @@ struct AssemblyInput {
   }
 };
 
-/// Builds the manifests of seals. The earlier blocks of an open take are hashed while it is still
-/// recorded, by the replica that its mixer will ask first, so a seal usually reads only the last
-/// blocks. That progress is only in memory.
+/// Builds the manifests of seals.
 class TakeAssembler {
  public:
   TakeAssembler(Replica& replica, BlobCopier& copier);
@@ -40,36 +38,17 @@ class TakeAssembler {
   Future<Result<SealedTake>> assemble_take(AssemblyInput input);
 
  private:
-  struct Progress {
-    /// Reads the block. Adds it unless chunks are absent or corrupt, and returns those.
-    BlobKeys add_block(DiskReader& reader, TakeId take_id, const BlobKeys& keys,
-                       const LateChunks& late_chunks);
-    /// Adds the blocks on the local disk that the recording has left behind.
-    void add_complete_blocks(DiskReader& reader, TakeId take_id);
-    /// Sorts after the keys of the added blocks, and before all others.
-    [[nodiscard]] BlobKey get_end_key() const;
-
-    ManifestBuilder builder;
-    BlobRuns chunks;
-  };
-  using ProgressMap = std::map<TakeId, std::unique_ptr<Progress>>;
-
   /// One call of assemble_take().
   struct Assembly {
     TakeId take_id;
     Time listing_time;
     SealedTake sealed;
-    std::unique_ptr<Progress> progress = std::make_unique<Progress>();
+    std::unique_ptr<HashProgress> progress = std::make_unique<HashProgress>();
     /// Filled by merge_participant_blobs().
     std::vector<pb::TakeDescription> timelines;
   };
   /// Consumes the blobs if all are intact. Otherwise returns those that are not.
   using BlobConsumer = std::function<BlobKeys(DiskReader&, const BlobKeys&)>;
-
-  Detached follow_open_takes();
-  /// Starts and drops progress, so that it exists for those of `take_ids` that this store is to
-  /// seal.
-  void select_takes(const std::vector<TakeId>& take_ids);
 
   /// Copies the blobs that `consumer` misses from peers, and adds to lost_keys those that none has.
   Future<Status> consume_blobs(Assembly& assembly, BlobKeys keys, BlobConsumer consumer);
@@ -82,9 +61,7 @@ class TakeAssembler {
 
   Replica& replica_;
   BlobCopier& copier_;
-  ProgressMap progress_;
-  /// The entries of progress_ that a disk job is using.
-  std::map<TakeId, Progress*> busy_takes_;
+  OpenTakeHasher open_take_hasher_;
 };
 
 }  // namespace cuckoo::store
