@@ -5,7 +5,6 @@
 #include <algorithm>
 #include <numeric>
 
-#include "cluster/key_claim.h"
 #include "coordinator/index/room_index.h"
 #include "protocol/room_state.h"
 #include "store/client/placement_map.h"
@@ -19,7 +18,6 @@ using MixerPointer = std::shared_ptr<MixerMonitor::Mixer>;
 constexpr Duration kOfferHedgeDelay = 150ms;
 constexpr Duration kOfferTimeout = 5s;
 constexpr Duration kRecoveryTimeout = 2s;
-constexpr Duration kDiscardRetryDelay = 2s;
 /// Offers to mixers that look full, in case seats were freed since the last poll.
 constexpr int kNewRoomOffersToFullMixers = 2;
 /// A recovered room may use the failover reserve, which loads do not show.
@@ -120,7 +118,7 @@ class RoomPlacer::Search : public std::enable_shared_from_this<Search> {
         full_mixer_offer_limit_(is_new ? kNewRoomOffersToFullMixers : kRecoveryOffersToFullMixers) {
   }
 
-  Future<Result<pb::RoomState>> start_search(Time deadline, Claims claims) {
+  Future<Result<pb::RoomState>> start_search(Time deadline, RoomClaims claims) {
     claims_ = std::move(claims);
     environment_.scheduler.schedule_at(deadline, [weak_search = weak_from_this()] {
       if (const auto search = weak_search.lock()) {
@@ -211,7 +209,7 @@ class RoomPlacer::Search : public std::enable_shared_from_this<Search> {
 
   void discard_if_refused() {
     if (is_new_ && is_refused_ && !std::exchange(is_discarded_, true))
-      placer_.discard_room(room_id_, claims_);
+      placer_.discarder_.discard_room(room_id_, claims_);
   }
 
   void finish_search(Result<pb::RoomState> state) {
@@ -227,7 +225,7 @@ class RoomPlacer::Search : public std::enable_shared_from_this<Search> {
   uint32_t seat_count_;
   bool is_new_;
   SendOffer send_offer_;
-  Claims claims_;
+  RoomClaims claims_;
   int full_mixer_offer_limit_;
   std::vector<MixerPointer> offered_mixers_;
   int pending_count_ = 0;
@@ -274,49 +272,6 @@ Future<Result<pb::RoomState>> RoomPlacer::recover_room(const pb::RoomState& stat
   return std::make_shared<Search>(*this, state.room_id(),
                                   protocol::get_seat_price(state.settings()), false, send_offer)
       ->start_search(environment_.scheduler.now() + kRecoveryTimeout, {});
-}
-
-Detached RoomPlacer::discard_room(RoomId room_id, Claims claims) {
-  for (;;) {
-    const Status status = co_await try_discard_room(room_id, claims);
-    if (status ||
-        environment_.scheduler.now() > claims.claim_time + cluster::SharedLease::kTimeToLive)
-      co_return;
-    co_await environment_.scheduler.sleep_for(kDiscardRetryDelay);
-  }
-}
-
-Future<Status> RoomPlacer::try_discard_room(RoomId room_id, Claims claims) {
-  cluster::KeyValueStore& store = environment_.key_value_store;
-  auto room = co_await read_room_record(store, room_id);
-  if (room.has_error(ErrorCode::kNotFound)) {
-    const cluster::Transaction fence = cluster::make_room_id_claim(room_id, claims.lease_id);
-    const Result<cluster::Revision> revision = co_await store.commit(fence);
-    if (revision) co_return Status();
-    if (!revision.has_error(ErrorCode::kConflict) && !revision.has_error(ErrorCode::kNotFound))
-      co_return revision.error();
-    room = co_await read_room_record(store, room_id);
-    if (room.has_error(ErrorCode::kNotFound)) co_return Status();
-  }
-  if (!room) co_return room.error();
-  const pb::RoomState& state = room->record.state();
-  if (state.is_closed()) co_return Status();
-  if (!claims.key.empty()) {
-    const Result<bool> is_released =
-        co_await keys_.release_key(claims.key, room_id, claims.claim_time);
-    if (!is_released) co_return is_released.error();
-    if (!*is_released) co_return Status();
-  }
-  const MixerPointer mixer = monitor_.find_mixer(state.placement().mixers(0).node_id());
-  if (!mixer) co_return Error{ErrorCode::kUnavailable, "the room's primary is not registered"};
-  pb::RoomCommandRequest request;
-  request.set_room_id(room_id);
-  request.mutable_command()->set_id(environment_.random() | 1);
-  request.mutable_command()->set_kind(pb::COMMAND_CLOSE);
-  const auto event = co_await environment_.transport.call<pb::RoomEvent>(mixer->node.rpc_address(),
-                                                                         request, kOfferTimeout);
-  if (!event) co_return event.error();
-  co_return Status();
 }
 
 }  // namespace cuckoo::coordinator

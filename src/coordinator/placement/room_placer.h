@@ -1,7 +1,6 @@
 #pragma once
 
-#include "coordinator/placement/creation_keys.h"
-#include "coordinator/placement/mixer_monitor.h"
+#include "coordinator/placement/room_discarder.h"
 
 namespace cuckoo::coordinator {
 
@@ -22,7 +21,7 @@ bool are_free_seats_needed(const MixerMonitor& monitor, uint32_t seat_count);
 class RoomPlacer {
  public:
   RoomPlacer(Environment environment, MixerMonitor& monitor, CreationKeys& keys)
-      : environment_(environment), monitor_(monitor), keys_(keys) {}
+      : environment_(environment), monitor_(monitor), discarder_(environment, monitor, keys) {}
 
   /// Resolves by `deadline`. A room that a mixer admits after that is closed again.
   /// `offer` has the settings, the lease, and the key to claim, if any. The placer keeps the id
@@ -38,22 +37,9 @@ class RoomPlacer {
  private:
   class Search;
 
-  /// What a creation writes beside the room's record.
-  struct Claims {
-    cluster::LeaseId lease_id = 0;
-    /// Empty for a request without an Idempotency-Key.
-    std::string key;
-    Time claim_time;
-  };
-
-  /// Closes the room of a refused request, unless a retry with its key has returned it, or prevents
-  /// its creation. If this process ends first, the room expires unjoined.
-  Detached discard_room(RoomId room_id, Claims claims);
-  Future<Status> try_discard_room(RoomId room_id, Claims claims);
-
   Environment environment_;
   MixerMonitor& monitor_;
-  CreationKeys& keys_;
+  RoomDiscarder discarder_;
 };
 
 }  // namespace cuckoo::coordinator
