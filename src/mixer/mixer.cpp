@@ -324,7 +324,7 @@ class MixerNode final : public Mixer {
     const bool offers_seats = rooms_.get_refusal_reason().empty() && !is_cut_off_from_members();
     pb::PeerStatus status;
     status.set_seat_limit(peers_.get_seat_limit());
-    status.set_load_share(peers_.compute_load_share());
+    status.set_load_share(peers_.get_reserve().compute_load_share());
     status.set_is_draining(context_.is_draining);
     *status.mutable_clock() = peers_.read_own_clock();
     status.set_lacks_stores(!context_.take_writer.get_refusal_reason().empty());

@@ -25,17 +25,18 @@ CapacityPlanner::CapacityPlanner(const PeerSet& peers, size_t thread_count, int 
 
 int CapacityPlanner::compute_thread_capacity(pb::MixerLoss loss) const {
   return static_cast<int>(
-      std::lround(thread_seat_limit_ / (1 + peers_.compute_reserve_share(loss))));
+      std::lround(thread_seat_limit_ / (1 + peers_.get_reserve().compute_reserve_share(loss))));
 }
 
 int CapacityPlanner::get_thread_capacity() const {
-  return compute_thread_capacity(peers_.get_reserved_loss());
+  return compute_thread_capacity(peers_.get_reserve().get_reserved_loss());
 }
 
 pb::MixerLoss CapacityPlanner::find_covered_loss() const {
   for (const pb::MixerLoss loss :
        {pb::MIXER_LOSS_RACK, pb::MIXER_LOSS_TWO_MIXERS, pb::MIXER_LOSS_ONE_MIXER}) {
-    if (loss <= peers_.get_reserved_loss() && peers_.can_cover_loss(loss) &&
+    if (loss <= peers_.get_reserve().get_reserved_loss() &&
+        peers_.get_reserve().can_cover_loss(loss) &&
         std::ranges::max(thread_seats_) <= compute_thread_capacity(loss))
       return loss;
   }
@@ -56,7 +57,7 @@ int CapacityPlanner::get_seat_capacity() const {
     // A capacity of 0 means that no standby answers.
     own_capacity = std::max(own_capacity, 1);
   }
-  const double load_share = peers_.compute_load_share();
+  const double load_share = peers_.get_reserve().compute_load_share();
   int granted_quota = 0;
   for (const auto& [node_id, peer] : peers_.get_peers()) {
     if (!peer.status || peer.status->is_draining()) continue;
@@ -68,7 +69,7 @@ int CapacityPlanner::get_seat_capacity() const {
 
 std::vector<CapacityPlanner::Candidate> CapacityPlanner::list_candidates(
     size_t thread_index) const {
-  const double load_share = peers_.compute_load_share();
+  const double load_share = peers_.get_reserve().compute_load_share();
   std::vector<Candidate> candidates;
   candidates.reserve(peers_.get_peers().size());
   const bool has_peer_with_stores = std::ranges::any_of(peers_.get_peers(), [](const auto& entry) {

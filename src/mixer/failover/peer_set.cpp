@@ -1,7 +1,6 @@
 #include "mixer/failover/peer_set.h"
 
 #include <algorithm>
-#include <numeric>
 #include <set>
 
 #include "cluster/keys.h"
@@ -11,13 +10,8 @@ namespace cuckoo::mixer {
 namespace {
 
 constexpr size_t kRingRadius = 6;
-/// With fewer peers than this, a mixer reserves for the loss of one instead of two.
-constexpr size_t kMinPeersForTwoLosses = 5;
 constexpr Duration kPeerPollInterval = 500ms;
 constexpr size_t kIdlePollRounds = 6;
-/// A change of membership reaches a peer's share, and that share this mixer, within this many
-/// polls.
-constexpr size_t kShareUpdateRounds = 4;
 constexpr size_t kMinPeerCount = 2;
 
 /// Returns the neighbours of ring position `index`, and distant positions if those are too few.
@@ -85,7 +79,7 @@ PeerSet::PeerSet(Environment environment, const cluster::NodeDirectory& director
     : environment_(environment),
       directory_(directory),
       seat_limit_(seat_limit),
-      failover_reserve_(failover_reserve) {
+      reserve_(peers_, racks_, seat_limit, failover_reserve) {
   poll_peers();
 }
 
@@ -133,18 +127,10 @@ void PeerSet::update_lost_peers() {
       if (!peer.is_silent) silent_racks.erase(peer.rack);
     }
   }
-  has_lost_rack_ = !racks_.find_lost_racks(silent_racks).empty();
-  if (has_lost_rack_) rack_return_round_ = poll_round_ + kShareUpdateRounds;
-  std::map<std::string_view, size_t> rack_sizes;
-  usable_peer_count_ = max_rack_peer_count_ = 0;
-  for (auto& [node_id, peer] : peers_) {
-    peer.is_lost = has_lost_rack_ && silent_racks.contains(peer.rack);
-    if (peer.is_lost) continue;
-    ++usable_peer_count_;
-    const bool is_in_other_rack = !peer.rack.empty() && peer.rack != directory_.get_self().rack();
-    max_rack_peer_count_ =
-        std::max(max_rack_peer_count_, is_in_other_rack ? ++rack_sizes[peer.rack] : 1);
-  }
+  const bool has_lost_rack = !racks_.find_lost_racks(silent_racks).empty();
+  for (auto& [node_id, peer] : peers_)
+    peer.is_lost = has_lost_rack && silent_racks.contains(peer.rack);
+  reserve_.count_peers(directory_.get_self().rack(), has_lost_rack, poll_round_);
 }
 
 Detached PeerSet::read_roster() {
@@ -178,42 +164,6 @@ Detached PeerSet::poll_peer(pb::NodeRecord node) {
   peer->second.seat_limit = status->seat_limit();
   peer->second.load_share = status->load_share();
   peer->second.status = std::move(*status);
-}
-
-double PeerSet::compute_load_share() const {
-  double total_seat_limit = 0;
-  for (const auto& [node_id, peer] : peers_) {
-    if (!peer.is_lost) total_seat_limit += peer.seat_limit != 0 ? peer.seat_limit : seat_limit_;
-  }
-  return peers_.empty() ? 0 : seat_limit_ / total_seat_limit;
-}
-
-pb::MixerLoss PeerSet::get_reserved_loss() const {
-  if (has_lost_rack_) return std::min(failover_reserve_, pb::MIXER_LOSS_TWO_MIXERS);
-  // The peers still report the shares of a smaller cluster, whose sum would be too high.
-  return poll_round_ < rack_return_round_ ? pb::MIXER_LOSS_ONE_MIXER : failover_reserve_;
-}
-
-double PeerSet::compute_reserve_share(pb::MixerLoss loss) const {
-  const auto peer_count = static_cast<double>(usable_peer_count_);
-  std::vector<double> shares;
-  shares.reserve(usable_peer_count_);
-  for (const auto& [node_id, peer] : peers_) {
-    if (!peer.is_lost) shares.push_back(peer.load_share != 0 ? peer.load_share : 1 / peer_count);
-  }
-  std::ranges::sort(shares, std::greater());
-  const size_t lost_count =
-      loss == pb::MIXER_LOSS_RACK ? max_rack_peer_count_ : std::min<size_t>(shares.size(), 1);
-  const double lost_share = std::accumulate(shares.begin(), shares.begin() + lost_count, 0.0);
-  if (loss == pb::MIXER_LOSS_ONE_MIXER || !can_cover_loss(pb::MIXER_LOSS_TWO_MIXERS))
-    return lost_share;
-  // Two lost peers can be each other's standbys, and the rooms that they share go to the rest.
-  return std::max(lost_share, (shares[0] + shares[1]) * peer_count / (peer_count - 1));
-}
-
-bool PeerSet::can_cover_loss(pb::MixerLoss loss) const {
-  if (loss == pb::MIXER_LOSS_TWO_MIXERS) return usable_peer_count_ >= kMinPeersForTwoLosses;
-  return usable_peer_count_ > 0 && (loss != pb::MIXER_LOSS_RACK || racks_.has_racks());
 }
 
 pb::ClockReading PeerSet::read_own_clock() const {

@@ -1,9 +1,7 @@
 #pragma once
 
 #include "cluster/node_directory.h"
-#include "mixer/failover/peer_clock.h"
-#include "mixer/failover/peer_rpc.pb.h"
-#include "mixer/failover/rack_tracker.h"
+#include "mixer/failover/failover_reserve.h"
 #include "protocol/mixer_rpc.pb.h"
 
 namespace cuckoo::mixer {
@@ -20,19 +18,7 @@ std::vector<const pb::NodeRecord*> choose_peers(const pb::NodeRecord& self,
 /// Polls the status of this mixer's peers.
 class PeerSet {
  public:
-  struct Peer {
-    std::string rack;
-    /// Absent until the peer answers, and whenever its last poll failed.
-    std::optional<pb::PeerStatus> status;
-    /// From the last answer; 0 before the first.
-    uint32_t seat_limit = 0;
-    double load_share = 0;
-    /// Its last poll failed.
-    bool is_silent = false;
-    /// It is silent, in a lost rack. Shares leave it out before its registration ends.
-    bool is_lost = false;
-    PeerClock clock;
-  };
+  using Peer = PeerState;
 
   /// `seat_limit` is the sum over all mix threads.
   PeerSet(Environment environment, const cluster::NodeDirectory& directory, uint32_t seat_limit,
@@ -45,14 +31,7 @@ class PeerSet {
   [[nodiscard]] const std::map<std::string, Peer>& get_peers() const { return peers_; }
   [[nodiscard]] uint32_t get_seat_limit() const { return seat_limit_; }
   [[nodiscard]] size_t get_poll_round() const { return poll_round_; }
-  /// The fraction by which the loss of this mixer raises the load of each peer.
-  [[nodiscard]] double compute_load_share() const;
-  /// The loss for which this mixer keeps seats now. The loss of a rack spends the reserve for it.
-  [[nodiscard]] pb::MixerLoss get_reserved_loss() const;
-  /// The fraction by which the worst `loss` of peers raises the load of this mixer.
-  [[nodiscard]] double compute_reserve_share(pb::MixerLoss loss) const;
-  /// False if the cluster has too few mixers or racks for compute_reserve_share() to cover `loss`.
-  [[nodiscard]] bool can_cover_loss(pb::MixerLoss loss) const;
+  [[nodiscard]] const FailoverReserve& get_reserve() const { return reserve_; }
   /// False until the peers have had time to learn of each other after this mixer's start.
   [[nodiscard]] bool is_settled() const { return connected_round_count_ >= 3; }
   /// True if the roster has no other mixer, not even one that is down. Rooms then need no standby.
@@ -81,15 +60,9 @@ class PeerSet {
   Environment environment_;
   const cluster::NodeDirectory& directory_;
   const uint32_t seat_limit_;
-  const pb::MixerLoss failover_reserve_;
   RackTracker racks_{environment_, directory_};
   std::map<std::string, Peer> peers_;
-  /// The peers that are not lost, and the most of them in one other rack.
-  size_t usable_peer_count_ = 0;
-  size_t max_rack_peer_count_ = 0;
-  bool has_lost_rack_ = false;
-  /// The poll round from which the peers' shares reflect the return of a lost rack.
-  size_t rack_return_round_ = 0;
+  FailoverReserve reserve_;
   size_t connected_round_count_ = 0;
   size_t poll_round_ = 0;
   bool has_rooms_ = false;
