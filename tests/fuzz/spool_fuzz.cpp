@@ -1,6 +1,6 @@
 // Links: cuckoo_spool
 #include "base/check.h"
-#include "client/spool/spooled_take.h"
+#include "client/spool/unknown_takes.h"
 #include "protocol/capture.h"
 
 // The input is the start of a spool file, a file name, and a checkpoint under a valid checksum.
@@ -24,7 +24,9 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   CUCKOO_CHECK(log.payloads.contains(kStamp));
   if (!log.checkpoint) return 0;
   FrameTotals totals;
-  SpooledTake take(totals, *log.checkpoint, nullptr);
+  SpooledTake known_take(totals, *log.checkpoint, nullptr);
+  UnknownTakes unknown_takes(totals, *log.checkpoint, nullptr);
+  SpooledTake& take = log.checkpoint->is_for_unknown_takes() ? unknown_takes : known_take;
   take.recover_frames(std::move(log.payloads));
   while (take.needs_upload()) take.finish_upload(take.make_upload(protocol::kMaxUploadFrames), {});
   CUCKOO_CHECK(take.is_finished() && take.get_unsaved_count() == 0);
