@@ -35,6 +35,26 @@ The simulator is deterministic, so `history.bin`, `report.json` and the nodes' l
 - `zone-loss` timed out before the change on the loaded machine, so it was not compared.
 - The simulator does not run `Database`, and only part of `ApiRouter` and `EventFeed`. They rely on their module tests.
 
+## Second review
+
+A second review found more classes with several jobs. The last three rows reached the ten largest after the first four were split.
+
+| Class | Lines before | Parts |
+|---|---|---|
+| `SpooledTake` | 485 | `UnknownTakes` |
+| `MixThread` | 439 | `DatagramRouter`, `RoomSchedule` |
+| `PlacementController` | 409 | `StoreFailureDetector` |
+| `TakeReader` | 406 | `FrameReader`, `StemRangeRestorer` |
+| `TakeAssembler` | 407 | `OpenTakeHasher` |
+| `RoomPlacer` | 381 | `RoomDiscarder` |
+| `PeerSet` | 378 | `FailoverReserve` |
+
+`UnknownTakes` derives from `SpooledTake`, because the spool logs, recovers and schedules it like a take. Only its uploads differ.
+
+- `history.bin` and `report.json` were identical before and after in 53 simulated workloads: every third regression (44), eight fault scenarios (40 seats per thread) and the demo.
+- The callgrind measurement above, repeated for the split of `MixThread`: 139.7 million instructions before, 140.0 million after. Cache misses were not measured.
+- The split of `EtcdGuard` into an `EtcdVerifier` was written but dropped untested: 189 files include its header, and the rebuild did not fit the time that was left.
+
 ## Not split
 
 - `RoomLog` has one job, which is to commit and then announce a room's events. Its queue, ledger, scheduler and stored record are classes already.
