@@ -14,7 +14,7 @@ Three more runs could not create a room in two minutes, because reads of etcd to
 |---|---|---|
 | B2: a saved frame is read back, with its hash, with a store down | Holds | 1,315,483 hashes; 0 |
 | B3, S7, S8: once, in order, and in every later revision; reads are identical | Holds | 1,651,989 frames; 0 |
-| S1, S12: every sung position is stored, through each outage | Holds, after [LOSS-136](bugs/bug-LOSS-136-take-known-to-no-store.md) | 682,885 positions; one take of 307 was lost, unacknowledged |
+| S1, S12: every sung position is stored, through each outage | Holds, but for the open case of [LOSS-136](bugs/bug-LOSS-136-take-known-to-no-store.md) | 682,885 positions; one take of 307 was lost, unacknowledged |
 | S5, S6: `is_complete`, ranges and holes are true | Holds | 2,001 stems; 0 |
 | C9, P6, P7: nothing is stored or heard after a confirmed mute or removal, also of an offline singer; a refused one changes nothing | Holds | 58,609 positions and 49,841 blocks; 0 |
 | C7: `close` ends the room | Failed by reading, and fixed: [SEC-137](bugs/bug-SEC-137-talk-in-a-closed-room.md) | |

@@ -1,4 +1,4 @@
-# LOSS-136: a take that no store knows is lost with its mixers and etcd (fixed, but for a limit)
+# LOSS-136: a take that no store knows is lost with its mixers and etcd (fixed with one reachable store, open with none)
 
 **Found by.** `run_outage.py group-waits all-mixers etcd-lost`, seed 440307, in 1 of 16 takes.
 
@@ -12,7 +12,7 @@
 | Let an upload create the take | Rejected: nothing could check the singer's windows or the song |
 | Also send a description once to the replicas that answer | Kept. It still counts as unsaved. One copy is enough, because a restarted store copies its peers' unsealed chunks, and any replica seals an orphaned take |
 
-**The limit.** No replica answers from the take's start until its mixers and etcd's data are lost. No server then has any byte of the take. Only the phones have, and they cannot replace it:
+**What remains.** No replica answers from the take's start until its mixers and etcd's data are lost. No server then has any byte of the take. Only the phones have. This was first declared a limit, for these reasons:
 
 - A phone has the signed announcement of the play, which would prove the take's start. It cannot prove that no stop, close or seek followed, and clients may lie.
   A mute or removal in the take needs two stores, so none was confirmed. But a mute from before the play is in no announcement of the take, and was only in the lost record.
@@ -21,9 +21,19 @@
 
 No frame of such a take was acknowledged. The app is now told at its first upload, by `CUCKOO_EVENT_SPOOL_ERROR` with `CUCKOO_NOT_FOUND` and the cause, and keeps the frames. Before, its session only failed to end.
 
-**Review.** The single attempt missed a store that returned later ([LOSS-180](bug-LOSS-180-description-sent-only-once.md)). The reviewer also named two fixes of the limit, neither of them built:
+**Review.** The single attempt missed a store that returned later ([LOSS-180](bug-LOSS-180-description-sent-only-once.md)). The reviewer also named two fixes of the remaining case.
+So it is a known issue and no limit: the third reason above is a promise of availability, and a store's single copy can lack a later stop or seek too.
 
-- Refuse `play` until one store has the description. That changes S12, a promise of availability, for takes that begin while no replica answers.
-- Give each singer a signed copy of the timeline and of their own capture window, which an upload presents to create the take. That is no less than a store's single copy has, which can also lack a later stop or seek. It changes the protocol and the spool's format.
+**Why it is open.** Neither fix is built. Each needs a new stored state or format, and its model, which did not fit in this release. These findings come from reading the code; no variant was run.
 
-**Tests.** `test_take_that_began_with_one_store_outlasts_its_mixers_and_etcd`, `test_app_is_told_of_a_take_that_no_server_knows_and_keeps_its_frames`.
+| Fix | Obstacle |
+|---|---|
+| `play` begins a take only once a store has the description, which is written before the commit, as a capture fence is | The take's number is the play's sequence number, and its start tick can move until the announcement. If the play then does not commit, the stores seal a take that never began. They need a tentative description, which an upload or the mixer confirms |
+| The same, written between the commit and the announcement | A room has one write in flight, and a committed event is never withdrawn. The play could not get 503, and would block joins, leaves and `close` until a store returns |
+| Only the response to `play` waits for a store | Members start singing at the announcement, so the loss is the same |
+| Refuse `play` while the mixer knows that no replica answers | A mixer notices an outage after about a second. It would give up S12 for new takes, and still lose one that begins in that second |
+| Each singer gets a signed copy of the timeline and of their capture window, which an upload presents to create the take | It changes the protocol, and the spool's format in libcuckoo and the browser. The upload must also be checked against deletions and erasures that found no take |
+
+The last costs no availability, and is the one to build.
+
+**Tests.** `test_take_without_a_store_quorum_outlasts_its_mixers_and_etcd`, whose case `no_store` is the expected failure, and `test_app_is_told_of_a_take_that_no_server_knows_and_keeps_its_frames`.

@@ -4,6 +4,8 @@ import base64
 import shutil
 import signal
 
+import pytest
+
 from support.api import FRAME_RATE, count_frames
 from support.cluster import CLIENT_PORT, NODE_PORT, get_url
 from support.polling import wait_until
@@ -137,9 +139,14 @@ def lose_take_that_began_without_stores(cluster, room, app, down_count):
         "--stores", ",".join(store_ids))
 
 
-def test_take_that_began_with_one_store_outlasts_its_mixers_and_etcd(cluster, room, device):
+@pytest.mark.parametrize("down_count", [
+    pytest.param(2, id="one_store"),
+    pytest.param(3, id="no_store", marks=pytest.mark.known_issue("LOSS-136")),
+])
+def test_take_without_a_store_quorum_outlasts_its_mixers_and_etcd(
+        cluster, room, device, down_count):
     app = device.join_room(room)
-    lose_take_that_began_without_stores(cluster, room, app, down_count=2)
+    lose_take_that_began_without_stores(cluster, room, app, down_count)
     assert cluster.api.get_final_response("GET", f"/v1/takes/{room.take_id}").status == 200
     status = app.leave_room()
     assert status["result"] == "OK" and status["saved_frame_count"] >= 2 * FRAME_RATE
