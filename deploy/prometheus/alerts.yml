@@ -208,6 +208,14 @@ groups:
           summary: An empty store was rebuilt beside an unverified one. Keep the empty store's former disk.
           runbook: docs/runbooks/store-down.md
 
+      - alert: CuckooStoreDiskUnchecked
+        expr: cuckoo_store_unchecked > 0
+        for: 1m
+        labels: { severity: page, promise: "saved_durable" }
+        annotations:
+          summary: Stores have restarted together without etcd, and cannot tell whether their disks are older copies.
+          runbook: docs/runbooks/store-down.md
+
       - alert: CuckooStoreNotCaughtUp
         expr: cuckoo_store_trust < 2 or cuckoo_store_incomplete_takes > 0
         for: 20m

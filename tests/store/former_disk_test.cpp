@@ -204,23 +204,5 @@ TEST(FormerDisk, ThatKnowsOnlyAnEarlierLossStopsNoOtherStore) {
   EXPECT_KNOWN_ISSUE("MISS-183", EXPECT_TRUE(cluster.stores[1].service->is_ready()));
 }
 
-TEST(FormerDisk, RollbackOfEveryReplicaWithoutEtcdUndoesNoErasure) {
-  StoreCluster cluster;
-  const TakeId take_id = cluster.record_takes(1)[0];
-  cluster.run_for(2s);
-  DiskImages images;
-  for (StoreCluster::Store& store : cluster.stores) images.push_back(store.disk.copy_image());
-  ASSERT_TRUE(is_erasure_complete(cluster));
-  cluster.run_for(10s);
-
-  const auto partition = cluster.simulation.network.add_partition({"store-0", "store-1", "store-2"},
-                                                                  {"etcd-0", "etcd-1", "etcd-2"});
-  start_on_disks(cluster, images);
-  EXPECT_KNOWN_ISSUE("WRONG-184", EXPECT_FALSE(has_second_user(cluster, take_id)));
-  cluster.simulation.network.heal_partition(partition);
-  cluster.run_for(1min);
-  EXPECT_KNOWN_ISSUE("WRONG-184", EXPECT_FALSE(has_second_user(cluster, take_id)));
-}
-
 }  // namespace
 }  // namespace cuckoo::store

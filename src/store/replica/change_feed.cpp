@@ -100,6 +100,7 @@ Future<Result<pb::PollChangesResponse>> ChangeFeed::poll_changes(pb::PollChanges
     *response.mutable_disk_version() = *version;
   *response.mutable_accepted_losses() = replica_.losses.get_losses();
   response.set_trust(replica_.trust.get_trust());
+  response.set_is_disk_unchecked(replica_.trust.is_disk_unchecked());
   *response.mutable_verified_groups() =
       to_group_indexes(replica_.trust.get_state().get_verified_groups(Comparison::kBlobs));
   response.set_map_version(replica_.placement.get_version());

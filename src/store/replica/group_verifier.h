@@ -26,11 +26,14 @@ class GroupVerifier {
   /// True if every peer was verified from before the disk's opening until this store's comparison.
   /// The store then knows every take that was saved on it before, whatever the peers' disks lose.
   [[nodiscard]] bool have_peers_stayed_verified() const;
+  /// Records and logs it if `votes`, a quorum, have none of verified peers with checked disks.
+  void record_unchecked_quorum(const pb::PlacementGroup& group, std::vector<Vote> votes);
   void update_group_trust(uint32_t group_index, Comparison comparison);
 
   Replica& replica_;
   const SyncPeers& peers_;
   FileChecker file_checker_{replica_};
+  bool has_used_unchecked_quorum_ = false;
   GroupSet unproven_groups_;
   Time last_unproven_time_ = Time::min();
 };

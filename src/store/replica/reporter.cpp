@@ -57,7 +57,7 @@ Detached Reporter::report_periodically() {
       const auto entry = co_await key_value_store.get(key);
       if (entry) {
         revision = entry->revision;
-        if (!std::exchange(has_read_report, true)) check_last_report(*entry);
+        if (!std::exchange(has_read_report, true)) co_await check_last_report(*entry);
       }
     }
     // The generation advances only while the disk syncs, so a failing disk makes the store absent.
@@ -66,7 +66,8 @@ Detached Reporter::report_periodically() {
     const Status status = co_await update_report();
     const PlacementCache& placement = replica_.placement;
     if (!status || !revision || !placement.has_read_etcd() || placement.is_foreign() ||
-        replica_.losses.is_disk_abandoned())
+        replica_.losses.is_disk_abandoned() ||
+        replica_.metadata.get_synced_identity().has_unchecked_version())
       continue;
     // The report makes the map point to this process, so it must not replace an unread one.
     const cluster::Transaction update{.conditions = {{key, *revision}},
@@ -77,18 +78,23 @@ Detached Reporter::report_periodically() {
   }
 }
 
-void Reporter::check_last_report(const cluster::KeyValue& entry) {
+Future<> Reporter::check_last_report(cluster::KeyValue entry) {
   pb::StoreReport report;
-  if (entry.revision == 0 || !report.ParseFromString(entry.value)) return;
+  const bool has_report = entry.revision != 0 && report.ParseFromString(entry.value);
   const bool is_empty = replica_.trust.get_trust() == pb::TRUST_EMPTY;
-  replica_.losses.merge_reported_losses(report.accepted_losses());
-  replica_.trust.observe_disk_version(report.disk_version());
-  if (is_empty) {
+  if (has_report) replica_.losses.merge_reported_losses(report.accepted_losses());
+  replica_.trust.observe_reported_version(report.disk_version());
+  // With TRUST_EMPTY, the next reports keep this evidence against older disks.
+  *report_.mutable_disk_version() = report.disk_version();
+  if (has_report && is_empty) {
     log_warning(
         "store {} has run before, but its data_dir is empty: it waits for its peers' copies. "
         "Check the mount (docs/runbooks/store-down.md)",
         replica_.node_id);
   }
+  if (replica_.metadata.get_synced_identity().has_unchecked_version())
+    co_await replica_.metadata.persist_records();
+  co_return {};
 }
 
 Future<Status> Reporter::update_report() {
@@ -102,7 +108,6 @@ Future<Status> Reporter::update_report() {
   report.set_incarnation(replica_.disk.get_incarnation());
   report.set_process_number(replica_.processes.get_number(replica_.node_id));
   *report.mutable_accepted_losses() = replica_.losses.get_losses();
-  report.clear_disk_version();
   if (const auto version = replica_.trust.get_disk_version())
     *report.mutable_disk_version() = *version;
   const auto& waiting_counts = synchronizer_.get_waiting_group_counts();

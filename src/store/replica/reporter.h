@@ -15,7 +15,7 @@ class Reporter {
  private:
   Detached report_periodically();
   /// `entry` is the report that etcd had when this process started.
-  void check_last_report(const cluster::KeyValue& entry);
+  Future<> check_last_report(cluster::KeyValue entry);
   Future<Status> update_report();
 
   Replica& replica_;

@@ -71,6 +71,8 @@ class ReplicatedStoreNode final : public StoreNode {
     add_metric("unproven_groups",
                "Groups verified in the last hour with one empty and one unverified replica.",
                synchronizer_.count_unproven_groups());
+    add_metric("unchecked", "1 while the store serves and only etcd could reveal an older disk.",
+               is_ready() && replica_.trust.is_disk_unchecked());
     add_metric("quarantined", "1 while a damaged-* directory keeps user erasures incomplete.",
                replica_.disk.get_state().has_quarantined_files);
     add_metric("groups", "Placement groups that write to this store.",

@@ -36,6 +36,15 @@ bool TrustMachine::is_ready() const {
   return trust_.get_trust() == pb::TRUST_VERIFIED || filter_unknown_fences(current_groups_).none();
 }
 
+bool TrustMachine::is_disk_unchecked() const {
+  return !metadata_.is_current() || metadata_.get_identity().has_unchecked_version() ||
+         is_rolled_back();
+}
+
+bool TrustMachine::is_rolled_back() const {
+  return metadata_.is_current() && metadata_.get_identity().is_rolled_back();
+}
+
 bool TrustMachine::has_joined_map() const {
   const pb::PlacementMap& map = *placement_.get_map();
   const std::optional<StoreIndex> index = find_store(map, node_id_);
@@ -86,6 +95,7 @@ void TrustMachine::mark_verified() {
   trust_.mark_verified();
   verification_time_ = scheduler_.now();
   metadata_.get_identity().clear_is_empty();
+  metadata_.get_identity().clear_is_rolled_back();
   metadata_.get_identity().clear_initial_incarnations();
   claim_disk();
 }
@@ -131,6 +141,38 @@ void TrustMachine::check_for_rollback() {
       (metadata_.get_identity().node_id() == node_id_ &&
        !is_older(initial_disk_version_, observed_disk_version_)))
     return;
+  mark_disk_older();
+}
+
+void TrustMachine::observe_reported_version(const pb::DiskVersion& version) {
+  disk_.observe_reset();
+  reported_version_ = version;
+  compare_reported_version();
+  observe_disk_version(version);
+}
+
+void TrustMachine::compare_reported_version() {
+  if (!reported_version_ || !metadata_.is_current()) return;
+  pb::DiskIdentity& identity = metadata_.get_identity();
+  if (!identity.has_unchecked_version()) return;
+  const bool is_disk_older = is_older(identity.unchecked_version(), *reported_version_);
+  identity.clear_unchecked_version();
+  if (reported_version_->generation() == 0) {
+    log_warning(
+        "etcd has no earlier report of store {}, so a rollback of all three disks of a placement "
+        "group cannot be detected (docs/limits.md)",
+        node_id_);
+  }
+  if (!is_disk_older) return;
+  identity.set_is_rolled_back(true);
+  if (trust_.get_trust() != pb::TRUST_EMPTY) mark_disk_older();
+}
+
+void TrustMachine::mark_disk_checked() {
+  if (metadata_.is_current()) metadata_.get_identity().clear_unchecked_version();
+}
+
+void TrustMachine::mark_disk_older() {
   log_warning("store {} has lost synced writes: its disk is another one or older", node_id_);
   metadata_.get_identity().clear_initial_incarnations();
   reset_trust(pb::TRUST_EMPTY);
@@ -245,6 +287,12 @@ Future<Status> TrustMachine::load_metadata() {
   initial_disk_version_ = make_disk_version(identity, node_id_);
   if (identity.verified_version().process_number() == initial_disk_version_.process_number())
     *identity.mutable_verified_version() = initial_disk_version_;
+  if (accepts_data_loss_) {
+    identity.clear_unchecked_version();
+    identity.clear_is_rolled_back();
+  } else if (!identity.is_empty() && !identity.has_unchecked_version()) {
+    *identity.mutable_unchecked_version() = initial_disk_version_;
+  }
   processes_.merge_numbers(identity.process_numbers());
   processes_.renew_own_number();
   metadata_.set_identity(std::move(identity));
@@ -261,6 +309,7 @@ Future<Status> TrustMachine::load_metadata() {
   losses_.load_identity();
   reset_trust(metadata_.get_identity().is_empty() && !accepts_data_loss_ ? pb::TRUST_EMPTY
                                                                          : pb::TRUST_RECOVERING);
+  compare_reported_version();
   check_for_rollback();
   if (disk_.get_state().has_lost_writes)
     log_warning("store {} has dropped the end of its index log, which is incomplete", node_id_);

@@ -22,6 +22,11 @@ class TrustMachine {
   /// Lowers TRUST_RECOVERING to TRUST_EMPTY if the disk is older than `version`, which another node
   /// has seen. A second disk that has lost writes then stops the group instead of losing them.
   void observe_disk_version(const pb::DiskVersion& version);
+  /// The same for the store's last report in etcd, which has a zero `version` if there is none. It
+  /// also lowers TRUST_VERIFIED, unless mark_disk_checked() came first.
+  void observe_reported_version(const pb::DiskVersion& version);
+  /// Records that peers with checked disks have verified this store in every group.
+  void mark_disk_checked();
   /// Starts writing them to the disk. Starts a new incarnation if they show that another process
   /// has replaced this one.
   void merge_process_numbers(const ProcessNumbers& numbers);
@@ -33,6 +38,10 @@ class TrustMachine {
   void mark_verified();
 
   [[nodiscard]] bool is_ready() const;
+  /// True while the store's report in etcd may still reveal a rollback, or if is_rolled_back().
+  [[nodiscard]] bool is_disk_unchecked() const;
+  /// True from a report that was newer than the disk until the store is verified again.
+  [[nodiscard]] bool is_rolled_back() const;
   const TrustState& get_state();
   pb::Trust get_trust() { return get_state().get_trust(); }
   pb::Trust get_group_trust(uint32_t group_index, Comparison comparison) {
@@ -63,6 +72,8 @@ class TrustMachine {
   /// Forgets every comparison. `trust` is not TRUST_VERIFIED.
   void reset_trust(pb::Trust trust);
   void check_for_rollback();
+  void compare_reported_version();
+  void mark_disk_older();
   /// Once the peers' losses are known, records this store as the user of a disk that has counted.
   void claim_disk();
   /// True if the store entered the placement map in this incarnation.
@@ -87,6 +98,7 @@ class TrustMachine {
   /// The disk's when this incarnation read it, and the newest that is known of an earlier one.
   pb::DiskVersion initial_disk_version_;
   pb::DiskVersion observed_disk_version_;
+  std::optional<pb::DiskVersion> reported_version_;
   bool has_seen_move_ = false;
   GroupSet current_groups_;
   GroupSet held_groups_;
