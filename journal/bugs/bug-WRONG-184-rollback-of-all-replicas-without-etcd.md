@@ -1,4 +1,4 @@
-# WRONG-184: a rollback of all three replicas goes unnoticed without etcd
+# WRONG-184: a rollback of all three replicas goes unnoticed without etcd (narrowed, open)
 
 **Found by.** The work on [WRONG-112](bug-WRONG-112-slow-clocks-hide-rollback.md), which covers this case only with an archive.
 
@@ -22,5 +22,5 @@ it logs a warning and raises `CuckooStoreDiskUnchecked`. A newer report makes it
 A store that copies from them meanwhile, after a wipe or a move, keeps the older data, and two of those are a quorum. If etcd has lost the reports, nothing can tell, and each store logs that.
 The Spin models have neither reports nor more than one disk fault, and are unchanged.
 
-**Tests.** `RestartWithoutEtcd.*`. They replace an expected failure, which also required that the user is not served before etcd returns.
+**Tests.** `RestartWithoutEtcd.*`. `RollbackOfEveryDiskUndoesNoErasure` is the expected failure of what remains, which is no limit: its premise is availability.
 Simulated, on seeds from 190000001: 70 of `LoseNoSavedFrameInLongOutages`, 30 of `LoseNoSavedFrame` and 200 whole-system seeds passed.

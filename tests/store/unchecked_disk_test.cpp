@@ -1,5 +1,6 @@
 // Restarts of every store while none reaches etcd, whose reports alone can reveal older disks.
 
+#include "tests/known_issue.h"
 #include "tests/store/store_cluster.h"
 
 namespace cuckoo::store {
@@ -74,6 +75,11 @@ TEST_F(RestartWithoutEtcd, RollbackOfEveryDiskIsSignaledAndStopsReadsOnceEtcdRet
   EXPECT_EQ(count_unchecked_stores(), kStoreCount);
   reconnect_stores();
   expect_reads_to_wait();
+}
+
+TEST_F(RestartWithoutEtcd, RollbackOfEveryDiskUndoesNoErasure) {
+  restart_stores(kStoreCount);
+  EXPECT_KNOWN_ISSUE("WRONG-184", EXPECT_FALSE(read_stem(2)));
 }
 
 TEST_F(RestartWithoutEtcd, FurtherRestartsHideNoRollback) {
