@@ -6,12 +6,12 @@
 namespace cuckoo::checker {
 namespace {
 
-/// A trio with markers, all of whose members have `link`.
+/// A trio with markers, all of whose members have `link`. The bitrate is judged per 5 s of voice.
 history::History simulate_trio(const std::string& link) {
   return *simulator::simulate_workload(*workload::parse_workload("links.narrow = " + link + R"(
     name = "reduced-bitrate"
     seed = 1
-    duration_s = 5
+    duration_s = 8
     cluster = { mixers = 3 }
     [[rooms]]
     count = 1

@@ -107,11 +107,32 @@ TEST(SlowRandomFaultsTest, TakesAreReadAfterAGroupHasWaitedForAStore) {
 
 TEST(SlowRandomFaultsTest, TakesWaitForSingersWhoReturnJustAfterTheStores) {
   const std::string text = generate_workload(92005, StoreFaults::kLongOutages);
-  const std::string failures = SeedBatch(1).add_run(0, workload::parse_workload(text));
-  // Two takes that such singers have missed wait for the backlog of an earlier one.
+  EXPECT_EQ(SeedBatch(1).add_run(0, workload::parse_workload(text)), "");
+}
+
+TEST(SlowRandomFaultsTest, AMissedTakeDoesNotWaitForTheBacklogOfAnEarlierOne) {
+  const std::string failures = find_failures(workload::parse_workload(R"(
+    name = "missed-take"
+    seed = 1
+    duration_s = 300
+    links.slow = { delay_ms = 20, uplink_kbit_s = 150 }
+    links.home = { delay_ms = 20 }
+    faults = [{ at_s = 5, action = "pause", target = "store:0", duration_s = 100 },
+              { at_s = 5, action = "pause", target = "store:1", duration_s = 100 }]
+    client_events = [{ at_s = 5, action = "outage", duration_s = 100, on_link = "slow" }]
+    expect = { excludes_client_outages = true }
+    [[rooms]]
+    count = 1
+    singers = { 2 = 1 }
+    links = { home = 1 }
+    first_singer_link = "slow"
+    audio_fraction = 0
+    songs = 2
+    song_s = 45
+  )"));
   EXPECT_KNOWN_ISSUE("MISS-166", EXPECT_EQ(failures, ""));
   EXPECT_THAT(failures, testing::MatchesRegex(
-                            "  all_saved \\(2 violations\\)[^\n]* was not finished [^\n]*\n"));
+                            "  all_saved \\(1 violations?\\)[^\n]* was not finished [^\n]*\n"));
 }
 
 TEST(SlowRandomFaultsTest, ArchiveFaultsLoseNoFrame) {

@@ -9,4 +9,4 @@ Takes 13 and 17 had all their frames at 110 s, and finished with take 8, at 147 
 
 **Why it stays.** The client would have to declare a missed take ahead of its backlog, but the mixer tracks one settled sequence per seat. That is a change of the protocol, and was not tried.
 
-**Test.** `SlowRandomFaultsTest.TakesWaitForSingersWhoReturnJustAfterTheStores`.
+**Test.** `SlowRandomFaultsTest.AMissedTakeDoesNotWaitForTheBacklogOfAnEarlierOne`, a scripted case. Seed 92005 stopped showing the bug after unrelated changes, and is an ordinary test again.
