@@ -145,7 +145,6 @@ Result<mixer::MixerOptions> choose_mixing_options(const config::NodeConfig& conf
   if (options.thread_seat_limit == 0) {
     options.thread_seat_limit =
         mixer::compute_thread_seat_limit({.engine_cost_per_member = measure_engine_cost(*engine),
-                                          .uses_xdp = !config.xdp_interface.empty(),
                                           .thread_count = thread_count,
                                           .core_share = core_share});
     if (options.thread_seat_limit < kMaxSeats) {

@@ -22,12 +22,10 @@ Duration compute_thread_budget(double core_share) {
 /// writer threads.
 Duration estimate_overhead(const SeatCosts& costs) {
   // Measured on Zen 3 with workloads/worst-case.toml; see journal/command-bursts.md.
-  constexpr Duration kMinOverhead = 12200ns;
+  constexpr Duration kMinOverhead = 13us;
   // A slower engine shows a slower CPU, up to a cost that shows another kind of engine.
   constexpr Duration kMaxOverhead = 20us;
-  const Duration socket_overhead =
-      std::clamp(costs.engine_cost_per_member * 7 / 4, kMinOverhead, kMaxOverhead);
-  return costs.uses_xdp ? socket_overhead * 7 / 8 : socket_overhead;
+  return std::clamp(costs.engine_cost_per_member * 7 / 4, kMinOverhead, kMaxOverhead);
 }
 
 }  // namespace

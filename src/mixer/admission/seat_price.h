@@ -9,7 +9,6 @@ namespace cuckoo::mixer {
 struct SeatCosts {
   /// Of engine::CostProbe.
   Duration engine_cost_per_member{};
-  bool uses_xdp = false;
   size_t thread_count = 1;
   /// The part of a core that the CPU quota leaves each thread.
   double core_share = 1;

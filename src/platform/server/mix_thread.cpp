@@ -123,8 +123,8 @@ Status MixThread::check_receive_queue() {
       fmt::format("queue {} of {}", thread_index_, xdp_socket_->get_interface_name());
   if (bypass_count >= kMinBypassCount && bypass_count > xdp_count) {
     return Error{ErrorCode::kUnavailable,
-                 fmt::format("{} of {} datagrams bypassed AF_XDP, so they cost more than the seat "
-                             "limit assumes, and can be delayed: steer their port to {}",
+                 fmt::format("{} of {} datagrams bypassed AF_XDP, so they cost more CPU time, "
+                             "and can be delayed: steer their port to {}",
                              bypass_count, bypass_count + xdp_count, queue)};
   }
   if (xdp_count == 0 || xdp_socket_->get_polled_napi_id() != 0) return {};
