@@ -18,16 +18,16 @@ A temporary build logged each command's and each write's phases, and a script re
 | 61 | | 1,155 | 86; 70 | 16; 62 | 3.0 | 0.9; 1.7 |
 | 63 to 66 | Takes are sealed, and rooms close | 2,532 | 344 to 593 | 13; 42 | 2.4 to 3.4 | 0.8 to 1.2; 1.0 to 2.2 |
 
-Half of a run's samples of latency are its last stops and closes, so they decide the p99. There were three causes.
+Over half of a run's samples of latency are its last stops and closes, so they decide the p99. There were three causes.
 
-1. **Slowness was taken for failure.** The control thread gets what the mix thread leaves, so an iteration of its loop took about 17 ms, and a call two of them. Each call was copied through two coordinators after 20 ms,
+1. **Slowness was taken for failure.** The control thread gets what the mix thread leaves, so an iteration of its loop took about 17 ms (calculated), and a call two of them. Each call was copied through two coordinators after 20 ms,
    and a consent timed out after 60 ms. In second 61, 276 of 1,088 consents failed, and 457 commits were rewrites.
 2. **A store refused seals above 256.** The mixer then asked another replica, which had not hashed the take while it was recorded, and read all of it again. A run had 1,600 to 2,000 failed seals for 2,300 takes.
 3. **The test bed starved etcd.** A real-time client thread wakes on its own core and preempts etcd there, even while other cores are idle. With AF_XDP and 1,000 seats, the three members ran on 0.5 cores and waited for 1.7,
    beside 3.5 idle ones. Commits took 2.6 s while the rooms opened, and the command p99 was 19 s.
 
 **Wrong guesses.** The takeovers and the opening are not slow with sockets. The disk is a lesser cause: on tmpfs the p99 fell from 1,905 to 527 ms, but that was also the fourth run in its machine, and the first pays for untouched memory.
-Profiles of the control thread and the stores were flat, so no cheaper code was tried. Three local runs had 3 to 55% steal time, and showed nothing.
+Profiles of the control thread and the stores were flat, so no cheaper code was tried. Runs on a shared machine had 3 to 55% steal time, and showed nothing.
 
 ## Changes
 
@@ -74,7 +74,22 @@ So its gain is not shown. It stays because it halves an iteration by constructio
 | Reference, AF_XDP | 880 | 724; 553 | 5,489 | The clients filled their 16 cores in the stops, sent 297,000 frames late, and caused 2,273 false takeovers |
 | Reference, AF_XDP | 810 | 663; 554 | 114 | Passed |
 
-810 seats would give 1.5 times the release's singers per mixer core, but the worst case does not pass there reliably. **The overhead is 12.2 us, or about 770 seats.**
+810 seats would give 1.5 times the release's singers per mixer core, but the worst case does not pass there reliably. An overhead of 12.2 us, or 770 seats, was the default for 50 minutes.
+Before the last runs the rule was fixed that one more failure would undo it, and that a failure with AF_XDP would end its discount of an eighth. Both happened:
+
+| Workload | Seats | Singers | Command p99, ms | Result |
+|---|---|---|---|---|
+| Reference | 830 | 684; 562 | 379 | Two windows 0.10 and 0.12% late. The mix thread was kept from polling for 11 ms in one |
+| Worst case | 770; 730 by a slow calibration | 495; 438, and 468; 413 | 272, 348 | Passed twice |
+| Worst case | 770 | 492; 430, and 493; 434 | 440, 412 | One window 0.27% late; one 0.15% |
+| Reference, AF_XDP | 800 | 660; 545 | 481 | One window 0.11% late |
+| Worst case; with AF_XDP | 740 | 473; 417, and 476; 419 | 254, 120 | Passed once each |
+
+**The overhead is 13 us again, on both paths.** [The manual](../docs/performance.md) has the final runs.
+
+**Late windows now set the limit, and they are not traced.** There are two kinds. Those of 0.1 to 0.3% come with stalls of a few ms by the host, and failed `reference` at 740 seats too, so fewer seats
+may not buy much. A fuller thread needs longer to catch up: the release passed with 15 ms of stalls on one core. Those of 0.8 to 1.9%, at 810 seats and more, had no stall in the three runs that printed the probes, and hardly a false takeover,
+so the thread ran but was behind for 100 to 200 ms. A build that logged saturated periods met none of them in four runs.
 
 ## Not built
 

@@ -10,6 +10,6 @@
 
 **Tests.** `AlarmBudgetTest`, `RelayTest.AShortBurstOfUplinkLossRaisesNoAlarm`. No test in CI shows the overload itself.
 
-**Still open.** With AF_XDP, every recent run of `reference.toml` has a command p99 of 4 to 9 s. With sockets that happens from about 830 seats, or at 2% steal time. It is not traced.
+**Still open.** The slow commands that then set the limit are [traced and reduced](../command-bursts.md). From 770 seats, the worst case still has a late window in some runs, at the onset of loss or later.
 
 No test reproduces what is left, so it is reported with the results of the runs, and has no row in the known issues.
