@@ -96,11 +96,11 @@ One file per design decision: the problem, every option with its numbers, and th
 - [Which pass is rendered](passes.md)
 - [Limiting the true peak of a mix](true-peak.md)
 - [Renditions: loudness and length before the first chunk](renditions.md)
-- [The loudness and the first audio of long or uneven takes](rendition-levels.md)
 - [Render once](render-once.md)
 - [Reading a take for every range request](sharing-reads.md)
 - [Webhooks, and a log of 48 hours](webhooks.md)
 - [Path prefixes, letter case and NAT64](ordinary-deployments.md)
+- [The loudness and the first audio of long or uneven takes](rendition-levels.md)
 
 ## Testing
 
@@ -109,12 +109,15 @@ One file per design decision: the problem, every option with its numbers, and th
 - [Injecting faults into real processes](real-faults.md)
 - [Checks as strict as the promises](strict-checks.md)
 - [The independent audit](audit.md)
-- [The release check of the archive and sharing](release-check-archive.md)
-- [The release check of upgrades, installations and browsers](release-check-clients.md)
-- [The release check of rooms, takes, events and stores](release-check-core.md)
 - [Traces of the seeds that miss time and quality limits](traces-of-failing-seeds.md)
 - [The reproduction scripts became a regression suite](regression-suite.md)
 - [Fitting CI into two cores](ci-build-cost.md)
-- [Splitting the largest classes](class-splits.md)
 - [ThreadSanitizer and RocksDB](tsan-rocksdb.md)
 - [Figures of release 0.1.0](release-0.1.0-figures.md)
+- [The release check of the archive and sharing](release-check-archive.md)
+- [The release check of upgrades, installations and browsers](release-check-clients.md)
+- [Release check: rooms, commands, takes, events and stores](release-check-core.md)
+
+## Code structure
+
+- [Splitting the largest classes](class-splits.md)

@@ -57,4 +57,6 @@ A second review found more classes with several jobs. The last three rows reache
 
 ## Not split
 
+A third review found several jobs in two classes that had moved up into the ten largest: `UploadingSpool` (recovery of logs; pacing of uploads) and `WebhookSender` (its cursor; concurrency; gaps).
+
 - `RoomLog` has one job, which is to commit and then announce a room's events. Its queue, ledger, scheduler and stored record are classes already.

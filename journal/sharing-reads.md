@@ -42,3 +42,18 @@ S3 was not measured. Its LIST alone usually takes longer than 20 ms, and is bill
 ## A CDN
 
 `cdn_max_age_s` takes popular takes off the coordinators, and was not measured. It is off because it delays removals. Only responses to links are public: the token is part of the URL, and so of the cache key.
+
+## Earlier figures, on two vCPUs
+
+Measured in six runs,
+with the whole cluster and wrk on 2 vCPUs of a busy Intel Xeon VM:
+
+| | One coordinator | nginx, the same files |
+|---|---|---|
+| p99 at about 5,000 requests a second | 14 to 31 ms; 15 to 21 ms while other takes render | 1 to 2 ms |
+| CPU per request at that rate | 110 to 119 us, plus 85 to 101 us on the three stores | 19 to 26 us |
+| Highest rate | 7,100 to 8,600 a second | 27,000 to 31,000 |
+
+**The goal of a p99 of 20 ms was missed in 4 of these 12 measurements.**
+
+The later runs on more vCPUs of another CPU cost more per request, on nginx too. The old commit was not run on those machines, so a regression is not ruled out.

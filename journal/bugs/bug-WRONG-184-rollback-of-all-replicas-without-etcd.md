@@ -22,5 +22,7 @@ it logs a warning and raises `CuckooStoreDiskUnchecked`. A newer report makes it
 A store that copies from them meanwhile, after a wipe or a move, keeps the older data, and two of those are a quorum. If etcd has lost the reports, nothing can tell, and each store logs that.
 The Spin models have neither reports nor more than one disk fault, and are unchanged.
 
+A review found, by reading only, that a loss which is accepted without etcd must be accepted again if the stores restart once more before etcd returns.
+
 **Tests.** `RestartWithoutEtcd.*`. `RollbackOfEveryDiskUndoesNoErasure` is the expected failure of what remains, which is no limit: its premise is availability.
 Simulated, on seeds from 190000001: 70 of `LoseNoSavedFrameInLongOutages`, 30 of `LoseNoSavedFrame` and 200 whole-system seeds passed.

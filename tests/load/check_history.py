@@ -107,8 +107,14 @@ for call in (record for record in records if record["k"] == "http"):
         call["t0"], call["t"], 8, f"coordinator-{call['coordinator']}"
     ):
         check("C6 answer in 3 s", call["t"] - call["t0"] < 3.3, call["t0"], call["t"], faults)
-        needs_waiting_group = call["body"]["kind"] in ("set_muted", "remove", "leave") and any(
-            fault.startswith("wait:") for fault in list_faults(call["t0"], call["t"], 6)
+        kind = call["body"]["kind"]
+        ends_capture = kind in ("remove", "leave") or (
+            kind == "set_muted" and call["body"].get("flag")
+        )
+        needs_waiting_group = (
+            ends_capture
+            and call["status"] == 503
+            and any(fault.startswith("wait:") for fault in list_faults(call["t0"], call["t"], 6))
         )
         if (
             not needs_waiting_group
