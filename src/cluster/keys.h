@@ -13,6 +13,11 @@ inline constexpr int kProtocolVersion = 2;
 inline const std::string kKeyPrefix = "/cuckoo/v2/";
 /// UpgradingStore moves the keys of the previous version from here.
 inline const std::string kFormerKeyPrefix = "/cuckoo/v1/";
+/// An empty value. It exists from before the first key is moved until after the last.
+inline const std::string kUpgradeMarkerKey = kKeyPrefix + "upgrade";
+
+// A recovery deletes only the keys that list_disposable_prefixes() in cluster_recovery.cpp names.
+
 /// pb::ClusterRecord.
 inline const std::string kClusterKey = kKeyPrefix + "cluster";
 /// An empty value by incarnation id. Every write is conditional on its node's.
@@ -34,6 +39,9 @@ inline const std::string kTakeoverTotalsKey = kKeyPrefix + "takeover_totals";
 inline const std::string kRoomCreationPrefix = kKeyPrefix + "room-creations/";
 /// pb::RoomRecord by room id.
 inline const std::string kRoomPrefix = kKeyPrefix + "rooms/";
+/// See get_room_id_key() and get_closed_room_key().
+inline const std::string kRoomIdPrefix = kKeyPrefix + "room-ids/";
+inline const std::string kClosedRoomPrefix = kKeyPrefix + "closed-rooms/";
 /// Exists from the choice of a take's new revision until that is readable. Its deletion commits
 /// together with the revision's event.
 inline const std::string kRevisionPrefix = kRoomPrefix + "revisions/";
@@ -58,12 +66,12 @@ inline std::string get_revision_key(TakeId take_id, uint32_t revision) {
 inline std::string get_room_key(RoomId room_id) { return kRoomPrefix + format_room_id(room_id); }
 /// An empty value, under the lease that every write of the room's creation names.
 inline std::string get_room_id_key(RoomId room_id) {
-  return kKeyPrefix + "room-ids/" + format_room_id(room_id);
+  return kRoomIdPrefix + format_room_id(room_id);
 }
 /// A pb::RoomRecord with only the results of a deleted room's commands, without user ids. It has
 /// a lease.
 inline std::string get_closed_room_key(RoomId room_id) {
-  return kKeyPrefix + "closed-rooms/" + format_room_id(room_id);
+  return kClosedRoomPrefix + format_room_id(room_id);
 }
 
 }  // namespace cuckoo::cluster

@@ -7,8 +7,6 @@
 namespace cuckoo::cluster {
 namespace {
 
-/// An empty value. It exists from before the first key is moved until after the last.
-const std::string kUpgradeMarkerKey = kKeyPrefix + "upgrade";
 const std::string kFormerNodePrefix = kFormerKeyPrefix + "nodes/";
 /// A transaction has at most 128 operations and 1.5 MiB.
 constexpr size_t kMaxMovedKeys = 50;

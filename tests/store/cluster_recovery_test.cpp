@@ -154,6 +154,17 @@ TEST(ClusterRecovery, FramesAreSavedAndTakesReadBeforeTheRecovery) {
   EXPECT_TRUE(cluster.verify_takes(take_ids));
 }
 
+TEST(ClusterRecovery, DeletesOnlyDisposableKeys) {
+  StoreCluster cluster;
+  const std::string kept_key = cluster::kKeyPrefix + "archive";
+  const std::string room_key = cluster::get_room_key(1);
+  simulator::KeySpace& key_space = cluster.simulation.etcd.get_key_space();
+  ASSERT_TRUE(key_space.commit({.puts = {{kept_key, "id"}, {room_key, "record"}}}));
+  ASSERT_TRUE(cluster.recover_cluster({.is_forced = true}));
+  EXPECT_EQ(key_space.get_entry(kept_key).value, "id");
+  EXPECT_EQ(key_space.get_entry(room_key).revision, 0);
+}
+
 TEST(ClusterRecovery, WaitsForEveryNamedStoreSoOldBackupsHideNoTake) {
   StoreCluster cluster;
   std::vector<SimulatedDisk::Image> backups;

@@ -16,6 +16,16 @@ constexpr size_t kOffersPerPage = 20;
 /// etcd allows a transaction 128 operations.
 constexpr size_t kDeletionsPerCommit = 100;
 
+/// The keys that describe only the incarnation that ends. Every other key outlasts a recovery.
+std::vector<std::string> list_disposable_prefixes() {
+  return {cluster::kIncarnationPrefix, cluster::kAttestationKey,    cluster::kNodePrefix,
+          cluster::kRosterPrefix,      cluster::kTakeoverTotalsKey, cluster::kRoomCreationPrefix,
+          cluster::kRoomIdPrefix,      cluster::kRoomPrefix,        cluster::kClosedRoomPrefix,
+          cluster::kEventPrefix,       cluster::kWebhookPrefix,     kSealPrefix,
+          kStoreReportPrefix,          kStoreSilencePrefix,         cluster::kFormerKeyPrefix,
+          cluster::kUpgradeMarkerKey};
+}
+
 struct Offer {
   MapPointer map;  ///< Null if the store has no data.
   uint64_t min_incarnation = 0;
@@ -162,9 +172,7 @@ class ClusterRecovery {
     co_return offers;
   }
 
-  /// Unless `prefix` is theirs, keeps the offers, from which a call after a failure continues.
   Future<Status> delete_keys(std::string prefix, cluster::Revision record_revision) {
-    const bool deletes_offers = prefix == kRecoveryOfferPrefix;
     cluster::RangeRequest request{.prefix = std::move(prefix), .limit = kDeletionsPerCommit};
     for (bool has_more = true; has_more;) {
       const Result<cluster::RangePage> page = co_await etcd_.get_range(request);
@@ -172,12 +180,9 @@ class ClusterRecovery {
       cluster::Transaction deletion{.conditions = {{cluster::kClusterKey, record_revision}}};
       for (const cluster::KeyValue& entry : page->entries) {
         request.start_after = entry.key;
-        // A damaged store's files keep erasures incomplete until it is retired.
-        if (entry.key != cluster::kClusterKey &&
-            !entry.key.starts_with(cluster::kDamagedStorePrefix) &&
-            entry.key.starts_with(kRecoveryOfferPrefix) == deletes_offers)
-          deletion.deletes.push_back(entry.key);
+        deletion.deletes.push_back(entry.key);
       }
+      if (deletion.deletes.empty()) break;
       const Result<cluster::Revision> revision = co_await commit(deletion);
       if (!revision) co_return revision.error();
       has_more = page->has_more;
@@ -208,8 +213,10 @@ class ClusterRecovery {
 
   Future<Result<MapPointer>> start_incarnation(pb::PlacementMap map, uint64_t incarnation,
                                                cluster::Revision record_revision) {
-    Status status = co_await delete_keys(cluster::kKeyPrefix, record_revision);
-    if (status) status = co_await delete_keys(cluster::kFormerKeyPrefix, record_revision);
+    Status status;
+    for (const std::string& prefix : list_disposable_prefixes()) {
+      if (status) status = co_await delete_keys(prefix, record_revision);
+    }
     if (status) status = co_await restore_damaged_stores(map, record_revision);
     if (!status) co_return status.error();
     recovered_record_ = cluster::make_cluster_record(map.cluster_id(), incarnation, random_);

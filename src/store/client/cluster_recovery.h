@@ -21,8 +21,9 @@ struct RecoveryOptions {
 };
 
 /// Starts the cluster's next incarnation in `etcd`, which is empty or a backup, and returns its
-/// placement map: the newest that the stores have. No room or other key of `etcd` is kept. After a
-/// failure no node uses `etcd`, and the call can be repeated.
+/// placement map: the newest that the stores have. It deletes the rooms, nodes and events, and
+/// keeps every key that it does not list as disposable. After a failure no node uses `etcd`, and
+/// the call can be repeated.
 Future<Result<MapPointer>> recover_cluster(Scheduler& scheduler, Random& random,
                                            cluster::KeyValueStore& etcd, RecoveryOptions options);
 
