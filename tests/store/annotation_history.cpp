@@ -34,7 +34,12 @@ Future<Result<TakeVersion>> AnnotationHistory::check_read(StoreClient& client) {
       << expected_annotations.ShortDebugString();
   for (const std::string& item : expected_items)
     EXPECT_NE(annotations.mix().find(item), std::string::npos) << annotations.mix() << " " << item;
+  // A reader sees only decided mixes, and each of those extends the earlier ones.
+  EXPECT_TRUE(annotations.mix().starts_with(expected_annotations.mix()))
+      << annotations.mix() << " after " << expected_annotations.mix();
   known_annotations_ = merge_annotations(known_annotations_, annotations);
+  for (const std::string& item : refused_items_)
+    EXPECT_EQ(annotations.mix().find(item), std::string::npos) << annotations.mix() << " " << item;
   co_return version;
 }
 
@@ -45,7 +50,8 @@ Future<Status> AnnotationHistory::append_to_mix(StoreClient& client) {
   const std::string base = version->annotations.mix();
   const auto is_base = [&](const std::string& mix) { return mix == base; };
   const Status status = co_await save_mix(client, take_id_, base + item, is_base);
-  if (status) saved_items_.insert(item);
+  if (!status.has_error(ErrorCode::kUnknownOutcome))
+    (status ? saved_items_ : refused_items_).insert(item);
   co_return status;
 }
 
@@ -53,11 +59,14 @@ Future<Status> AnnotationHistory::revoke_links(StoreClient& client, bool revokes
   const Result<TakeVersion> version = co_await check_read(client);
   if (!version) co_return version.error();
   const uint32_t generation = version->annotations.link_generation();
+  const auto& nonces = version->annotations.generation_nonces();
+  const uint64_t nonce = nonces.empty() ? 0 : nonces[0];
   pb::TakeAnnotations expected;
   expected.set_link_generation(generation + (revokes_all ? 1 : 0));
   if (!revokes_all) expected.add_revoked_link_ids(++last_number_);
-  Future<Status> revocation = revokes_all ? revoke_all_links(client, take_id_)
-                                          : revoke_link(client, take_id_, generation, last_number_);
+  Future<Status> revocation = revokes_all
+                                  ? revoke_all_links(client, take_id_)
+                                  : revoke_link(client, take_id_, generation, last_number_, nonce);
   const Status status = co_await revocation;
   if (status) known_annotations_ = merge_annotations(known_annotations_, expected);
   co_return status;

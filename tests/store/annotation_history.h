@@ -27,6 +27,7 @@ class AnnotationHistory {
   TakeId take_id_;
   int last_number_ = 0;
   std::set<std::string> saved_items_;
+  std::set<std::string> refused_items_;
   /// All that is acknowledged or was read.
   pb::TakeAnnotations known_annotations_;
   size_t pending_count_ = 0;

@@ -21,6 +21,49 @@ TEST(Annotations, OverlappingSavesLoseNoUpdate) {
   EXPECT_TRUE(cluster.wait_for(history.check_read(cluster.get_client())));
 }
 
+TEST(Annotations, AnUnconditionalSaveTakesEffectOnce) {
+  StoreCluster cluster;
+  StoreClient& client = cluster.get_client();
+  const TakeId take_id = cluster.record_takes(1)[0];
+  const auto get_mix = [&] {
+    return cluster.wait_for(client.get_take_version(take_id))->annotations.mix();
+  };
+  int extended_count = 0;
+  for (int round = 0; round < 200; ++round) {
+    const std::string mix = std::to_string(round);
+    Future<Status> save = save_mix(client, take_id, mix, accept_any_mix);
+    cluster.run_for(25us * round);
+    while (round % 2 == 0 && get_mix() != mix) continue;
+    // The edit is conditional on the mix that the other call is saving.
+    const auto is_base = [&](const std::string& current) { return current == mix; };
+    const Status edit = cluster.wait_for(save_mix(client, take_id, mix + "+", is_base));
+    ASSERT_TRUE(cluster.wait_for(std::move(save)));
+    ASSERT_EQ(get_mix(), edit ? mix + "+" : mix);
+    extended_count += edit ? 1 : 0;
+  }
+  EXPECT_GT(extended_count, 0);
+}
+
+TEST(Annotations, ARevocationOfAllLinksCoversTheGenerationsThatARestoreHasLost) {
+  // The first take stands for the second one before its disks were restored.
+  StoreCluster cluster;
+  StoreClient& client = cluster.get_client();
+  const std::vector<TakeId> take_ids = cluster.record_takes(2);
+  const auto start_generation = [&](TakeId take_id) {
+    EXPECT_TRUE(cluster.wait_for(revoke_all_links(client, take_id)));
+    return *cluster.wait_for(confirm_link_generation(client, take_id));
+  };
+  const auto is_revoked = [&](LinkGeneration generation) {
+    return is_link_revoked(cluster.wait_for(client.get_take_version(take_ids[1]))->annotations,
+                           generation.number, 7, generation.nonce);
+  };
+  const std::array lost_generations = {start_generation(take_ids[0]), start_generation(take_ids[0]),
+                                       LinkGeneration{1, 0}};
+  for (const LinkGeneration& generation : lost_generations) EXPECT_FALSE(is_revoked(generation));
+  EXPECT_FALSE(is_revoked(start_generation(take_ids[1])));
+  for (const LinkGeneration& generation : lost_generations) EXPECT_TRUE(is_revoked(generation));
+}
+
 TEST(Annotations, ARevocationThatOneReplicaHasStaysOnceAReadHasShownIt) {
   StoreCluster cluster;
   StoreClient& client = cluster.get_client();
@@ -84,7 +127,8 @@ TEST(Annotations, AreRefusedPastTheirLimitsAndForATakeThatIsNotFinished) {
   EXPECT_TRUE(
       cluster.wait_for(revoke_link(client, take_id, 0, 999)).has_error(ErrorCode::kConflict));
   ASSERT_TRUE(cluster.wait_for(revoke_all_links(client, take_id)));
-  EXPECT_TRUE(cluster.wait_for(revoke_link(client, take_id, 1, 999)));
+  const LinkGeneration generation = *cluster.wait_for(confirm_link_generation(client, take_id));
+  EXPECT_TRUE(cluster.wait_for(revoke_link(client, take_id, 1, 999, generation.nonce)));
 
   ASSERT_TRUE(cluster.wait_for(client.delete_take(take_id)));
   for (const TakeId other_id : {take_id, cluster.draw_take_id()}) {

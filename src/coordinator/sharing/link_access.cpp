@@ -6,15 +6,24 @@
 
 namespace cuckoo::coordinator {
 
-Status check_revocation(const pb::LinkClaims& link, const TakeSnapshot& snapshot) {
-  if (!store::is_link_revoked(snapshot.version.annotations, link.generation(), link.id()))
+Status check_revocation(const pb::LinkClaims& link, const pb::TakeAnnotations& annotations) {
+  if (!store::is_link_revoked(annotations, link.generation(), link.id(), link.generation_nonce()))
     return {};
   return Error{ErrorCode::kPermissionDenied, "the link has been revoked"};
+}
+
+Status check_revocation(const pb::LinkClaims& link, const TakeSnapshot& snapshot) {
+  return check_revocation(link, snapshot.version.annotations);
 }
 
 Future<Result<SnapshotPointer>> LinkAccess::check_link(pb::LinkClaims link, uint32_t revision) {
   const TakeId take_id{link.room_id(), link.take_number()};
   const Result<SnapshotPointer> snapshot = co_await reader_.get_snapshot(take_id, revision);
+  if (!snapshot && revision != store::kNewestRevision) {
+    // The error can describe the take's revisions, which a revoked link must not learn.
+    const Result<SnapshotPointer> newest = co_await check_link(link, store::kNewestRevision);
+    if (!newest) co_return newest;
+  }
   if (snapshot.has_error(ErrorCode::kConflict)) co_return SnapshotPointer();
   if (!snapshot) co_return snapshot;
   if (const Status status = check_revocation(link, **snapshot); !status) co_return status.error();

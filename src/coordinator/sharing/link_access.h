@@ -5,6 +5,7 @@
 
 namespace cuckoo::coordinator {
 
+Status check_revocation(const pb::LinkClaims& link, const pb::TakeAnnotations& annotations);
 Status check_revocation(const pb::LinkClaims& link, const TakeSnapshot& snapshot);
 
 /// Serves the requests that have a link: refuses a revoked one, and lets a CDN cache what it may.

@@ -99,10 +99,11 @@ ApiReply LinkApi::create_link(ApiRequest request) {
 
   pb::LinkClaims claims;
   if (take->state() == api::TAKE_STATE_FINISHED) {
-    const Result<uint32_t> generation =
+    const Result<store::LinkGeneration> generation =
         co_await store::confirm_link_generation(store_, request.take_id);
     if (!generation) co_return generation.error();
-    claims.set_generation(*generation);
+    claims.set_generation(generation->number);
+    claims.set_generation_nonce(generation->nonce);
   }
   claims.set_room_id(request.take_id.room_id);
   claims.set_take_number(request.take_id.number);
@@ -141,7 +142,8 @@ ApiReply LinkApi::revoke_links(ApiRequest request) {
     const Result<pb::LinkClaims> link = authenticator_.parse_link(body->token(), take_id);
     if (!link) co_return Error{ErrorCode::kInvalidArgument, link.error().message};
     write = [this, take_id, link] {
-      return store::revoke_link(store_, take_id, link->generation(), link->id());
+      return store::revoke_link(store_, take_id, link->generation(), link->id(),
+                                link->generation_nonce());
     };
   }
   const Result<SnapshotPointer> snapshot = co_await reader_.get_snapshot(request);

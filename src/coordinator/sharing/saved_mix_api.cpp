@@ -4,6 +4,7 @@
 
 #include "coordinator/export/mix_settings.h"
 #include "coordinator/http/preconditions.h"
+#include "coordinator/sharing/link_access.h"
 #include "store/client/annotation_writes.h"
 
 namespace cuckoo::coordinator {
@@ -72,8 +73,13 @@ ApiReply SavedMixApi::save_mix(ApiRequest request) {
   const auto accepts_current = [&](const std::string& stored_mix) {
     return preconditions.is_match(make_saved_mix_view(parse_saved_mix(stored_mix, take)).etag());
   };
+  // So that a save that waits across its link's revocation cannot replace a later mix.
+  const auto check_access = [&](const pb::TakeAnnotations& annotations) {
+    return request.link ? check_revocation(*request.link, annotations) : Status();
+  };
   const std::function<Future<Status>()> write = [&] {
-    return store::save_mix(store_, request.take_id, mix->SerializeAsString(), accepts_current);
+    return store::save_mix(store_, request.take_id, mix->SerializeAsString(), accepts_current,
+                           check_access);
   };
   status = co_await queue_.run_write(request.take_id, write);
   if (status.has_error(ErrorCode::kConflict)) co_return make_precondition_failure();

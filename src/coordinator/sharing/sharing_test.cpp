@@ -81,6 +81,8 @@ TEST_F(SharingTest, RevokesOneLinkOrAllOnEveryCoordinator) {
   ASSERT_EQ(revoke_link(first.token()), 200);
   EXPECT_THAT(read_with_link(first.token()).body, HasSubstr("revoked"));
   EXPECT_EQ(read_with_link(first.token(), "/stems/1?revision=1&").status, 403);
+  EXPECT_EQ(read_with_link(first.token(), "/stems/1?revision=9&").status, 403);
+  EXPECT_EQ(read_with_link(second.token(), "/stems/1?revision=9&").status, 404);
   EXPECT_EQ(read_with_link(first.participant_token()).status, 403);
   edge_node.node.process.jump_wall_clock(10'000 * 24h);
   EXPECT_EQ(read_with_link(second.token()).status, 200);
@@ -170,6 +172,24 @@ TEST_F(SharingTest, OneOfTwoConcurrentEditsSucceeds) {
             winner_index + 1);
   EXPECT_EQ(cluster.wait_for(start_save(*edge, token, mixes[winner_index], condition)).status, 200)
       << "a retry must succeed";
+}
+
+TEST_F(SharingTest, ASaveThatStallsAcrossItsRevocationDoesNotReplaceALaterMix) {
+  simulator::Process& process = edge_node.node.process;
+  for (Duration delay = 0s;; delay += 200us) {
+    const std::string token = create_link(R"({"user_id":"user-2"})").participant_token();
+    Future<http::Response> save = start_save(*edge, token, R"({"fade_in_ms":1})");
+    cluster.run_for(delay);
+    if (save.is_ready()) break;
+    process.pause();
+    ASSERT_EQ(call_api("POST", take_path + "/revocations", R"({"revokes_all":true})").status, 200);
+    ASSERT_EQ(call_api("PUT", take_path + "/saved-mix", "{}").status, 200);
+    process.resume();
+    EXPECT_THAT(cluster.wait_for(std::move(save)).status, testing::AnyOf(200, 403));
+    cluster.run_for(1s);
+    const http::Response saved = call_api("GET", take_path + "/saved-mix");
+    ASSERT_FALSE(parse_response<api::SavedMix>(saved).mix().has_fade_in_ms());
+  }
 }
 
 TEST_F(SharingTest, AnErasedSingerLeavesTheMixAndCannotSaveIt) {

@@ -19,9 +19,10 @@ inline auto get_ballot_rank(const pb::MixBallot& ballot) {
 /// idempotent.
 pb::TakeAnnotations merge_annotations(const pb::TakeAnnotations& left,
                                       const pb::TakeAnnotations& right);
-/// True if merging `part` into `whole` changes nothing. `mix` itself is not compared.
+/// True if merging `part` into `whole` changes nothing. The mixes' bytes are not compared.
 bool includes_annotations(const pb::TakeAnnotations& whole, const pb::TakeAnnotations& part);
 
-bool is_link_revoked(const pb::TakeAnnotations& annotations, uint32_t generation, uint64_t link_id);
+bool is_link_revoked(const pb::TakeAnnotations& annotations, uint32_t generation, uint64_t link_id,
+                     uint64_t generation_nonce = 0);
 
 }  // namespace cuckoo::store

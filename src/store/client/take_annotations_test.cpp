@@ -13,7 +13,13 @@ pb::TakeAnnotations draw_annotations(Random& random) {
     annotations.mutable_mix_ballot()->set_number(1 + random() % 2);
     annotations.mutable_mix_ballot()->set_nonce(nonce);
     annotations.set_mix(annotations.mix_ballot().DebugString());
+    if (random() % 2 == 0) annotations.add_former_mix_nonces(nonce);
   }
+  if (const uint64_t number = random() % 3; number != 0) {
+    annotations.mutable_proposal()->mutable_ballot()->set_number(number);
+    annotations.mutable_proposal()->set_mix(std::to_string(number));
+  }
+  if (random() % 2 == 0) annotations.add_generation_nonces(1 + random() % 3);
   annotations.mutable_promised_ballot()->set_number(random() % 4);
   annotations.set_link_generation(random() % 3);
   const uint64_t first_id = random() % 600;
