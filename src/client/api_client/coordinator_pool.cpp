@@ -11,6 +11,9 @@
 namespace cuckoo::api_client {
 namespace {
 
+/// A single URL can be a proxy's, so it stands for this many coordinators.
+constexpr size_t kCoordinatorsPerProxy = 3;
+
 /// Any JSON object, such as a proxy's status page, parses as a message of default values. But a
 /// coordinator writes every field without presence, and every release has the first of those.
 bool is_json_of_type(std::string_view text, const google::protobuf::Descriptor& type) {
@@ -44,6 +47,8 @@ struct CoordinatorPool::State {
   http::Client& http_client;
   std::vector<std::string> origins;
   std::string authorization;
+  /// Each entry of `origins` is the same URL, and a request names its index to the proxy.
+  bool has_single_url = false;
   size_t preferred_index = 0;
   bool is_offline = false;
   bool has_received_response = false;
@@ -75,6 +80,7 @@ class CoordinatorPool::Call : public std::enable_shared_from_this<Call> {
     if (started_count_ == pool_->origins.size() || timeout <= 0s) return false;
     const size_t origin_index = (first_index_ + started_count_) % pool_->origins.size();
     if (started_count_++ > 0) request_.headers["elapsed-ms"] = std::to_string(elapsed / 1ms);
+    if (pool_->has_single_url) request_.headers["coordinator-index"] = std::to_string(origin_index);
     ++pending_count_;
     // Three unanswered attempts suggest an overload, which further ones would add to.
     pool_->scheduler.schedule_after(
@@ -196,6 +202,9 @@ CoordinatorPool::CoordinatorPool(Scheduler& scheduler, http::Client& http_client
                                  uint64_t first_index)
     : state_(std::make_shared<State>(
           State{scheduler, http_client, std::move(origins), "Bearer " + bearer_token})) {
+  state_->has_single_url = state_->origins.size() == 1;
+  if (state_->has_single_url)
+    state_->origins = std::vector(kCoordinatorsPerProxy, state_->origins.front());
   if (!state_->origins.empty()) state_->preferred_index = first_index % state_->origins.size();
 }
 

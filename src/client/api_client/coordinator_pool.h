@@ -33,7 +33,8 @@ struct RetryPolicy {
 };
 
 /// Sends idempotent requests to interchangeable coordinators, first to the one that last answered.
-/// Copies share that choice. It may be destroyed while calls are pending.
+/// A single origin counts as three, for a proxy. Copies share that choice. It may be destroyed
+/// while calls are pending.
 class CoordinatorPool {
  public:
   /// `scheduler` and `http_client` must live as long as the event loop runs. The first request goes

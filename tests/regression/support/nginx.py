@@ -1,5 +1,6 @@
 """nginx with deploy/nginx/cuckoo.conf, in which only addresses and file paths are replaced."""
 
+import itertools
 from pathlib import Path
 
 from .polling import wait_until
@@ -8,16 +9,16 @@ EXAMPLE_PATH = Path(__file__).parents[3] / "deploy/nginx/cuckoo.conf"
 BASE_URL = "https://localhost/karaoke"
 
 
-def start_nginx(sandbox, upstream_address):
-    """Returns the path of its certificate."""
+def start_nginx(sandbox, *upstream_addresses):
+    """Takes the address of one coordinator, or of three. Returns the path of its certificate."""
     directory = sandbox.directory
     sandbox.check_command(
         "openssl", "req", "-x509", "-newkey", "ec", "-pkeyopt", "ec_paramgen_curve:P-256", "-nodes",
         "-subj", "/CN=localhost", "-addext", "subjectAltName=DNS:localhost", "-keyout", "app.key",
         "-out", "app.pem")
     example = EXAMPLE_PATH.read_text()
-    for index in (1, 2, 3):
-        example = example.replace(f"10.0.0.{index}:7400", upstream_address)
+    for index, address in zip((1, 2, 3), itertools.cycle(upstream_addresses)):
+        example = example.replace(f"10.0.0.{index}:7400", address)
     for path in ("/etc/ssl", "/var/log/nginx"):
         example = example.replace(path, str(directory))
     sandbox.mount_tmpfs(Path("/var/lib/nginx"))
