@@ -35,6 +35,21 @@ void send_frames(WebTransportNetwork& network, uint8_t mode, ByteSpan frames) {
   edit_frames = nullptr;
 }
 
+/// Each byte of `changes` chooses the address of a session's next datagram, and the time until the
+/// following one.
+void change_addresses(ByteSpan changes) {
+  WebTransportNetwork network;
+  WebTransportClient& client =
+      network.add_client(format_session_request("webtransport", kEchoTarget));
+  network.run_for(20ms);
+  for (const uint8_t change : changes.first(std::min<size_t>(changes.size(), 32))) {
+    if (client.is_closed) return;
+    network.nat_generation = change % 4;
+    client.send_datagram(network.now(), kSessionDatagramPrefix, as_byte_span("#uplink"));
+    network.run_for((change / 4 % 8) * (change >= 224 ? 50ms : 1ms));
+  }
+}
+
 }  // namespace
 
 /// Replaces ngtcp2's function, because the fuzzer cannot forge an encrypted packet.
@@ -50,10 +65,11 @@ extern "C" int ngtcp2_crypto_encrypt_cb(uint8_t* ciphertext, const ngtcp2_crypto
 }
 
 /// Gives the input to a server as a connection's frames, as a request and as a UDP packet. Another
-/// member's session must outlast all three.
+/// member's session must outlast all three. Another server gets it as a client's addresses.
 extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   if (size == 0) return 0;
   const ByteSpan input(data + 1, size - 1);
+  change_addresses(input);
   WebTransportNetwork network;
   WebTransportClient& member =
       network.add_client(format_session_request("webtransport", kEchoTarget));

@@ -45,7 +45,8 @@ ngtcp2_settings make_quic_settings(Time now) {
   settings.initial_rtt = Duration(100ms).count();
   settings.max_tx_udp_payload_size = kMaxQuicPacketBytes;
   settings.no_tx_udp_payload_size_shaping = 1;
-  settings.no_pmtud = 1;
+  // Path MTU discovery stays on, although its result is unused: with no_pmtud, ngtcp2 0.12 aborts
+  // when a client returns to its former address.
   return settings;
 }
 

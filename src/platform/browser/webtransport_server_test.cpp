@@ -4,6 +4,8 @@
 #include <gmock/gmock.h>
 #include <openssl/x509.h>
 
+#include <random>
+
 #include "platform/browser/test_webtransport_network.h"
 #include "protocol/packet_type.h"
 
@@ -115,6 +117,18 @@ TEST_F(WebTransportServerTest, FollowsAClientToANewAddress) {
     for (int i = 0; i < 10; ++i) exchange_datagram(client);
     EXPECT_TRUE(exchange_datagram(client)) << generation;
   }
+}
+
+TEST_F(WebTransportServerTest, FollowsAClientWhoseAddressChangesBackAndForth) {
+  WebTransportClient& client = open_session();
+  std::mt19937 random(280);
+  for (int change_count = 0; change_count < 2000; ++change_count) {
+    network_.nat_generation = random() % 3;
+    client.send_datagram(network_.now(), kSessionDatagramPrefix, as_byte_span("#uplink"));
+    network_.run_for((1 + random() % 4) * 1ms);
+  }
+  for (int i = 0; i < 100; ++i) exchange_datagram(client);
+  EXPECT_TRUE(exchange_datagram(client));
 }
 
 TEST_F(WebTransportServerTest, ForgedHandshakesTakeLittleStateAndLockNobodyOut) {
