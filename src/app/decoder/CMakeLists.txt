@@ -6,7 +6,7 @@ add_executable(cuckoo-decode channel_mixer.cpp encoder_delay.cpp file_decoder.cp
                              track_timeline.cpp truncation.cpp wav_decoder.cpp)
 target_link_libraries(cuckoo-decode PRIVATE cuckoo_base PkgConfig::libavformat PkgConfig::libavcodec
                                             PkgConfig::libavutil PkgConfig::libswresample
-                                            PkgConfig::flac PkgConfig::ogg)
+                                            PkgConfig::flac PkgConfig::ogg cuckoo_sandbox)
 if(CUCKOO_SANITIZERS)
   target_compile_definitions(cuckoo-decode PRIVATE CUCKOO_HAS_SHADOW_MEMORY)
 endif()

@@ -6,12 +6,18 @@
 #include <sys/resource.h>
 
 #include "app/decoder/file_decoder.h"
+#include "platform/sandbox/sandbox.h"
 
 int main(int argument_count, char** arguments) {
 #ifndef CUCKOO_HAS_SHADOW_MEMORY
   constexpr rlim_t kMaxHeapBytes = 256 << 20;
   const rlimit heap_limit{kMaxHeapBytes, kMaxHeapBytes};
   setrlimit(RLIMIT_DATA, &heap_limit);
+  using cuckoo::platform::SandboxProfile;
+  if (const cuckoo::Status status = enter_sandbox(SandboxProfile::kDecoder); !status) {
+    fmt::print(stderr, "{}", status.error().message);
+    return 1;
+  }
 #endif
   const bool writes_side = argument_count > 1 && std::string_view(arguments[1]) == "--side";
   const cuckoo::Status status = cuckoo::decoder::decode_standard_input(writes_side);

@@ -11,6 +11,7 @@
 #include "base/log.h"
 #include "platform/bound_socket.h"
 #include "platform/browser/browser_relay.h"
+#include "platform/browser/reloading_tls_context.h"
 #include "platform/browser/rotating_certificate.h"
 #include "platform/tls.h"
 
@@ -37,7 +38,11 @@ Status check_certificate(const config::NodeConfig& config) {
   if (!status) return status;
   const auto context = platform::create_server_tls_context(
       {.certificate_file = config.tls_cert_file, .key_file = config.tls_key_file});
-  return context ? Status() : config::make_setting_error("tls_cert_file", context.error().message);
+  if (!context) return config::make_setting_error("tls_cert_file", context.error().message);
+  const auto identity = platform::read_tls_identity(
+      {.certificate_file = config.tls_cert_file, .key_file = config.tls_key_file});
+  return identity ? Status()
+                  : config::make_setting_error("tls_cert_file", identity.error().message);
 }
 
 Result<std::unique_ptr<platform::RelaySupervisor>> start_relay(const config::NodeConfig& config,

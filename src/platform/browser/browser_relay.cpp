@@ -1,6 +1,7 @@
 #include "platform/browser/browser_relay.h"
 
 #include <sys/prctl.h>
+#include <sys/socket.h>
 
 #include <boost/asio/io_context.hpp>
 #include <boost/asio/ip/udp.hpp>
@@ -11,17 +12,15 @@
 #include "base/check.h"
 #include "base/log.h"
 #include "platform/browser/relay_counters.h"
-#include "platform/browser/relay_sandbox.h"
 #include "platform/browser/reloading_tls_context.h"
 #include "platform/browser/websocket_server.h"
 #include "platform/browser/webtransport_server.h"
 #include "platform/native_address.h"
+#include "platform/sandbox/sandbox.h"
 #include "platform/tcp.h"
 
 namespace cuckoo::platform {
 namespace {
-
-constexpr Duration kCertificateReloadInterval = 1min;
 
 class QuicListener final : public DatagramSender {
  public:
@@ -101,17 +100,14 @@ class BrowserRelay {
     }
     // The first message starts the log's thread, which the sandbox would refuse.
     log_info("the WebTransport relay is process {}", getpid());
-    if (Status status = enter_relay_sandbox(); !status) return status;
+    if (Status status = enter_sandbox(SandboxProfile::kUdpRelay); !status) return status;
     return run_loop();
   }
 
   Status run_websocket() {
-    if (const auto& files = settings_.websocket(); !files.certificate_file().empty()) {
-      auto tls = ReloadingTlsContext::create(
-          {.certificate_file = files.certificate_file(), .key_file = files.key_file()},
-          kCertificateReloadInterval);
-      if (!tls) return tls.error();
-      tls_ = std::move(*tls);
+    if (!settings_.websocket().certificate_file().empty()) {
+      tls_ = std::make_unique<ReloadingTlsContext>();
+      receive_identities();
     }
     for (const int descriptor : settings_.socket_descriptors()) {
       websocket_listeners_.push_back(
@@ -120,12 +116,24 @@ class BrowserRelay {
                      std::bind_front(&HandshakePacer::schedule_step, &handshake_pacer_)));
     }
     log_info("the WebSocket relay is process {}", getpid());
+    if (Status status = enter_sandbox(SandboxProfile::kTcpRelay); !status) return status;
     return run_loop();
   }
 
  private:
+  void receive_identities() {
+    const int descriptor = settings_.websocket().identity_descriptor();
+    for (ssize_t size = 0; (size = recv(descriptor, identity_buffer_.data(),
+                                        identity_buffer_.size(), MSG_DONTWAIT)) > 0;) {
+      const Status status =
+          tls_->load_identity({identity_buffer_.data(), static_cast<size_t>(size)});
+      if (!status) log_warning("keeping the previous certificate: {}", status.error().message);
+    }
+  }
+
   Status run_loop() {
     while (true) {
+      if (tls_) receive_identities();
       size_t connection_count = websocket_server_.get_connection_count();
       for (const QuicListener& listener : quic_listeners_)
         connection_count += listener.get_connection_count();
@@ -142,6 +150,7 @@ class BrowserRelay {
   HandshakePacer handshake_pacer_{loop_};
   WebSocketServer websocket_server_{loop_, router_};
   std::unique_ptr<ReloadingTlsContext> tls_;
+  std::vector<char> identity_buffer_ = std::vector<char>(kMaxTlsIdentityBytes);
   std::vector<std::unique_ptr<Listener>> websocket_listeners_;
   std::list<QuicListener> quic_listeners_;
 };

@@ -1,6 +1,7 @@
 #include "platform/browser/relay_supervisor.h"
 
 #include <fcntl.h>
+#include <sys/socket.h>
 #include <unistd.h>
 
 #include <condition_variable>
@@ -8,6 +9,7 @@
 #include <functional>
 
 #include "base/log.h"
+#include "platform/browser/reloading_tls_context.h"
 #include "platform/event_loop.h"
 
 namespace cuckoo::platform {
@@ -17,6 +19,7 @@ namespace {
 constexpr Duration kMinStartInterval = 1s;
 /// Counted in polls, so that a pause of both processes is not a hang.
 constexpr int kMaxMissedHeartbeatCount = 10;
+constexpr Duration kCertificateReloadInterval = 1min;
 
 /// A relay process cannot truncate the file, which would crash a process that has mapped it.
 Result<FileDescriptor> create_sealed_file(const std::string& content, int extra_seals) {
@@ -39,12 +42,21 @@ Result<std::unique_ptr<RelaySupervisor>> RelaySupervisor::start(
   if (!counters) return counters.error();
   settings.set_counters_descriptor(counters_file->get());
   for (const FileDescriptor& socket : sockets) settings.add_socket_descriptors(socket.get());
+  auto self = std::make_unique<RelaySupervisor>();
+  if (const auto& files = settings.websocket(); !files.certificate_file().empty()) {
+    self->tls_files_ = {.certificate_file = files.certificate_file(), .key_file = files.key_file()};
+    std::array<int, 2> ends{};
+    if (socketpair(AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC, 0, ends.data()) != 0)
+      return make_errno_error("create a socket for the relay's certificate");
+    self->identity_socket_ = FileDescriptor(ends[0]);
+    sockets.emplace_back(ends[1]);
+    settings.mutable_websocket()->set_identity_descriptor(ends[1]);
+  }
   Result<FileDescriptor> settings_file =
       create_sealed_file(settings.SerializeAsString(), F_SEAL_WRITE);
   if (!settings_file) return settings_file.error();
   command.push_back(fmt::format("/proc/self/fd/{}", settings_file->get()));
 
-  auto self = std::make_unique<RelaySupervisor>();
   self->counters_ = *counters;
   self->inherited_files_ = std::move(sockets);
   self->inherited_files_.push_back(std::move(*counters_file));
@@ -72,12 +84,28 @@ void RelaySupervisor::run_processes(const std::stop_token& stop_token, const std
   }
 }
 
+void RelaySupervisor::send_identity(bool is_new_process) {
+  if (!identity_socket_) return;
+  const Result<std::string> identity = read_tls_identity(tls_files_);
+  if (!identity) log_warning("keeping the previous certificate: {}", identity.error().message);
+  const bool has_changed = identity && *identity != std::exchange(identity_, *identity);
+  if (!has_changed && !is_new_process) return;
+  if (send(identity_socket_.get(), identity_.data(), identity_.size(), MSG_DONTWAIT) < 0)
+    log_warning("{}", make_errno_error("send the certificate to the relay").message);
+}
+
 std::string RelaySupervisor::run_process(const std::stop_token& stop_token) try {
+  send_identity(true);
+  Time reload_time = read_monotonic_clock() + kCertificateReloadInterval;
   const auto process = ChildProcess::start(process_options_);
   if (!process) return process.error().message;
   pid_ = (*process)->get_pid();
   const std::stop_callback kill_at_stop(stop_token, [&] { (*process)->send_signal(SIGKILL); });
   for (int missed_count = 0; missed_count < kMaxMissedHeartbeatCount;) {
+    if (read_monotonic_clock() >= reload_time) {
+      send_identity(false);
+      reload_time = read_monotonic_clock() + kCertificateReloadInterval;
+    }
     const uint64_t heartbeat_count = counters_->heartbeat_count;
     if (const std::optional<int> status = (*process)->wait_for_exit(kRelayHeartbeatInterval))
       return fmt::format("it exited with status {}", *status);

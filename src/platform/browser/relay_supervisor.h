@@ -5,6 +5,7 @@
 #include "platform/browser/relay.pb.h"
 #include "platform/browser/relay_counters.h"
 #include "platform/server/child_process.h"
+#include "platform/tls.h"
 
 namespace cuckoo::platform {
 
@@ -29,6 +30,13 @@ class RelaySupervisor {
   /// Returns why the process must be replaced.
   std::string run_process(const std::stop_token& stop_token);
 
+  /// Sends the last valid content of `tls_files_`, if it has changed or the process is new.
+  void send_identity(bool is_new_process);
+
+  TlsFiles tls_files_;
+  /// Is open only with `tls_files_`.
+  FileDescriptor identity_socket_;
+  std::string identity_;
   ProcessOptions process_options_;
   std::vector<FileDescriptor> inherited_files_;
   std::shared_ptr<RelayCounters> counters_;

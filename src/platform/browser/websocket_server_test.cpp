@@ -157,19 +157,22 @@ TEST_F(ThreadedWebSocketServerTest, PresentsARenewedCertificateAndKeepsOpenConne
       testing::TempDir() + "cuckoo-websocket-" + std::to_string(getpid()) + ".pem";
   write_identity(path, "first");
   const TlsContext first_client = *create_client_tls_context({.ca_file = path});
-  const auto tls = ReloadingTlsContext::create({.certificate_file = path, .key_file = path}, 10ms);
-  listen((*tls)->get_context());
+  const TlsFiles files{.certificate_file = path, .key_file = path};
+  ReloadingTlsContext tls;
+  ASSERT_TRUE(tls.load_identity(*read_tls_identity(files)));
+  listen(tls.get_context());
 
   std::ofstream(path) << "being renewed";
-  loop_.run_until_ready(loop_.sleep_for(50ms));
+  EXPECT_FALSE(read_tls_identity(files));
+  EXPECT_FALSE(tls.load_identity("being renewed"));
   const Result<StreamPointer> stream = connect(first_client);
   ASSERT_TRUE(stream);
 
   write_identity(path, "second");
   const TlsContext second_client = *create_client_tls_context({.ca_file = path});
   EXPECT_THAT(exchange_bytes(**stream, format_upgrade(kEchoTarget)), testing::HasSubstr(" 101 "));
-  for (const Time deadline = loop_.now() + 60s; !connect(second_client);)
-    ASSERT_LT(loop_.now(), deadline);
+  ASSERT_TRUE(tls.load_identity(*read_tls_identity(files)));
+  EXPECT_TRUE(connect(second_client));
   EXPECT_FALSE(connect(first_client));
   EXPECT_EQ(exchange_bytes(**stream, format_client_frame(0x89, "hi")), "\x8A\x02hi");
   std::filesystem::remove(path);

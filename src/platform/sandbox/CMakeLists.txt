@@ -1,0 +1,1 @@
+cuckoo_add_module(sandbox DEPENDS cuckoo_base PkgConfig::libseccomp)
