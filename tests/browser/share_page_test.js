@@ -184,6 +184,91 @@ async function checkEditing({ openLink, createLink, cluster, takePath }) {
   await waitUntil(async () => (await getPlayerProperty(listener, "src")) === earlierUrl);
 }
 
+async function openEditor({ openLink, createLink }, userId) {
+  const page = await openLink((await createLink({ user_id: userId })).edit_path);
+  await page.getByText("Adjust the mix").tap();
+  return page;
+}
+
+async function checkConcurrentEdits(fixture) {
+  const { cluster, takePath } = fixture;
+  const getMix = async () => (await cluster.callApi("GET", `${takePath}/saved-mix`)).mix;
+  await cluster.callApi("PUT", `${takePath}/saved-mix`, { fade_out_ms: 700 });
+  const [ann, cy] = [await openEditor(fixture, "Ann"), await openEditor(fixture, "Cy")];
+  await findButton(ann, "Reset all").tap();
+  await ann.getByLabel("Delay of Ann").fill("-40");
+  await ann.getByLabel("Pan of Cy").fill("1");
+  await cy.getByLabel("Pan of Cy").fill("-0.35");
+  await cy.getByLabel("Fade in").fill("2000");
+  await findButton(cy, "Save mix").tap();
+  await cy.getByText("Saved.").waitFor();
+
+  await findButton(ann, "Save mix").tap();
+  await ann.getByText("Their setting is kept instead of yours for: Pan of Cy.").waitFor();
+  assert.equal(await ann.getByLabel("Pan of Cy").inputValue(), "-0.35");
+  await findButton(ann, "Save mix").tap();
+  await ann.getByText("Saved. Everyone").waitFor();
+  assert.deepEqual(await getMix(), {
+    fade_in_ms: 2000,
+    singers: [
+      { member_id: 3, pan: -0.35, passes: [] },
+      { member_id: 1, offset_ms: -40, passes: [] },
+    ],
+  });
+  await cy.getByText("The mix has been changed since you saved").waitFor();
+  await cluster.callApi("PUT", `${takePath}/saved-mix`, {});
+}
+
+async function checkScrollingOverSliders(fixture) {
+  const page = await openEditor(fixture, "Ann");
+  const session = await page.context().newCDPSession(page);
+  // Starts beside the thumb, and moves sideways a little before it follows `direction`.
+  const swipeSlider = async (slider, [directionX, directionY]) => {
+    await slider.evaluate((input) => input.scrollIntoView({ block: "center" }));
+    const box = await slider.boundingBox();
+    const [x, y] = [box.x + 0.2 * box.width, box.y + box.height / 2];
+    const sendTouch = (type, ...touchPoints) =>
+      session.send("Input.dispatchTouchEvent", { type, touchPoints });
+    await sendTouch("touchStart", { x, y });
+    for (let distance = 0; distance <= 100; distance += 10)
+      await sendTouch("touchMove", {
+        x: x + 3 + directionX * distance,
+        y: y + directionY * distance,
+      });
+    await sendTouch("touchEnd");
+  };
+  for (const slider of [page.getByLabel("Delay of Ann"), page.getByLabel("Position")]) {
+    const initialValue = await slider.inputValue();
+    await swipeSlider(slider, [0.1, -1]);
+    await waitUntil(() => page.evaluate(() => scrollY > 0));
+    assert.equal(await slider.inputValue(), initialValue);
+  }
+  assert.ok(await findButton(page, "Save mix").isDisabled());
+  assert.equal(await getPlayerProperty(page, "currentTime"), 0);
+
+  await page.reload();
+  await page.getByText("Adjust the mix").tap();
+  await swipeSlider(page.getByLabel("Delay of Ann"), [1, 0]);
+  await page.getByText("Save to hear your changes").waitFor();
+}
+
+async function checkSavedPass({ openLink, createLink, cluster, takePath }) {
+  const { segment } = (await cluster.callApi("GET", takePath)).stems[0].ranges[0];
+  const page = await openLink((await createLink()).share_path);
+  await findButton(page, "Solo Ann").tap();
+  const passes = [{ segment }, { segment, start_ms: 1015, end_ms: 2500 }];
+  await cluster.callApi("PUT", `${takePath}/saved-mix`, { singers: [{ member_id: 1, passes }] });
+  const [download] = await Promise.all([
+    page.waitForEvent("download"),
+    page.getByRole("link", { name: "Download Ann" }).tap(),
+  ]);
+  for (const url of [download.url(), await getPlayerProperty(page, "src")]) {
+    assert.equal(new URL(url).searchParams.get("pass"), `1:${segment}:0-43200,1:${segment}:1-2.5`);
+    assert.ok((await (await fetch(url)).arrayBuffer()).byteLength > 10_000);
+  }
+  await cluster.callApi("PUT", `${takePath}/saved-mix`, {});
+}
+
 async function checkRevokedLink({ openLink, createLink, cluster, takePath }) {
   const link = await createLink({ is_permanent: true });
   const page = await openLink(link.share_path);
@@ -283,6 +368,9 @@ test("the share page", async (t) => {
     checkUnusableLinks,
     checkOtherOrigin,
     checkEditing,
+    checkConcurrentEdits,
+    checkScrollingOverSliders,
+    checkSavedPass,
     checkRevokedLink,
     checkErasedSingers,
     checkDeletedTake,

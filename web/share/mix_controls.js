@@ -1,7 +1,9 @@
-/** @import { FrameRun, Mix, Performance, Singer, SingerMix } from "./types.js" */
+/** @import { FrameRun, Mix, MixField, Performance, Singer, SingerMix } from "./types.js" */
 
 import { createElement } from "../console/dom.js";
 import { FRAMES_PER_SECOND, formatTime } from "../console/format.js";
+import { getSingerMix } from "./mix_edits.js";
+import { watchSlider } from "./slider.js";
 
 const FRAME_MS = 1000 / FRAMES_PER_SECOND;
 const SILENT_GAIN_DB = -120;
@@ -9,24 +11,22 @@ const MAX_GAIN_DB = 40;
 /** Relative to the automatic gain. The lowest position is silence. */
 const VOLUME_RANGE = { min: -21, max: 12, step: 1 };
 
-/**
- * Records an edit. A later edit with the same key replaces it.
- * @typedef {(key: string, applyEdit: (mix: Mix) => void) => void} EditHandler
- */
+export const FIELD_LABELS = {
+  gain_db: "Volume",
+  pan: "Pan",
+  offset_ms: "Delay",
+  passes: "Pass",
+  backing_gain_db: "Volume of the music",
+  trim_start_ms: "Start",
+  trim_end_ms: "End",
+  fade_in_ms: "Fade in",
+  fade_out_ms: "Fade out",
+};
+
+/** @typedef {(field: MixField, value: unknown) => void} EditHandler */
 
 /** @type {(value: number, unit: string) => string} */
 const formatSigned = (value, unit) => `${value > 0 ? "+" : ""}${value} ${unit}`;
-
-/**
- * Adds the singer to `mix` if it lacks them.
- * @param {Mix} mix
- * @param {number} memberId
- * @returns {SingerMix}
- */
-function getSingerMix(mix, memberId) {
-  const singer = mix.singers.find((entry) => entry.member_id === memberId);
-  return singer ?? mix.singers[mix.singers.push({ member_id: memberId, passes: [] }) - 1];
-}
 
 /**
  * @param {string} label
@@ -45,11 +45,13 @@ function renderSlider(label, ownerName, range, formatValue, onInput) {
   const showValue = (value) =>
     input.setAttribute("aria-valuetext", (output.textContent = formatValue(value)));
   // The API allows values beyond the slider's.
-  showValue(range.value);
-  input.oninput = () => {
-    showValue(input.valueAsNumber);
-    onInput(input.valueAsNumber);
-  };
+  let committedValue = range.value;
+  showValue(committedValue);
+  watchSlider(input, {
+    onPreview: showValue,
+    onCommit: (value) => onInput((committedValue = value)),
+    onCancel: () => showValue(committedValue),
+  });
   return createElement("label", {}, createElement("span", {}, label), input, output);
 }
 
@@ -63,7 +65,7 @@ function renderVolume(ownerName, gainDb, automaticGainDb, onInput) {
   const { min } = VOLUME_RANGE;
   const offsetDb = Math.max(min + 1, Math.round((gainDb ?? automaticGainDb) - automaticGainDb));
   return renderSlider(
-    "Volume",
+    FIELD_LABELS.gain_db,
     ownerName,
     { ...VOLUME_RANGE, value: gainDb === SILENT_GAIN_DB ? min : offsetDb },
     (value) => (value === min ? "Off" : formatSigned(value, "dB")),
@@ -110,7 +112,7 @@ function renderPassChoice(ownerName, ranges, choices, onInput) {
   select.append(...options.map(({ text }) => createElement("option", {}, text)));
   select.selectedIndex = findSelected();
   select.onchange = () => onInput(options[select.selectedIndex].choices);
-  return [createElement("label", {}, createElement("span", {}, "Pass"), select)];
+  return [createElement("label", {}, createElement("span", {}, FIELD_LABELS.passes), select)];
 }
 
 /**
@@ -133,10 +135,7 @@ function renderSingerControls({ member_id: memberId, name }, performance, mix, o
   const settings = getSingerMix(mix, memberId);
   const ranges = take.stems.find((stem) => stem.member_id === memberId)?.ranges ?? [];
   /** @type {(field: keyof SingerMix) => (value: unknown) => void} */
-  const editField = (field) => (value) =>
-    onEdit(`${memberId} ${field}`, (target) =>
-      Object.assign(getSingerMix(target, memberId), { [field]: value }),
-    );
+  const editField = (field) => (value) => onEdit({ memberId, name: field }, value);
   /** @param {number} pan */
   const formatPan = (pan) =>
     pan === 0 ? "Center" : `${pan < 0 ? "L" : "R"} ${Math.round(100 * Math.abs(pan))}%`;
@@ -144,14 +143,14 @@ function renderSingerControls({ member_id: memberId, name }, performance, mix, o
     memberId === link.member_id ? `${name} (you)` : name,
     renderVolume(name, settings.gain_db, automatic.gain_db ?? 0, editField("gain_db")),
     renderSlider(
-      "Pan",
+      FIELD_LABELS.pan,
       name,
       { min: -1, max: 1, step: 0.05, value: settings.pan ?? automatic.pan ?? 0 },
       formatPan,
       editField("pan"),
     ),
     renderSlider(
-      "Delay",
+      FIELD_LABELS.offset_ms,
       name,
       { min: -400, max: 400, step: 10, value: settings.offset_ms ?? automatic.offset_ms ?? 0 },
       (value) => formatSigned(value, "ms"),
@@ -171,18 +170,16 @@ export function renderMixControls(performance, mix, onEdit) {
   const { take, rendition } = performance;
   const automatic = rendition.automatic_mix;
   /** @type {(field: keyof Mix) => (value: unknown) => void} */
-  const editField = (field) => (value) =>
-    onEdit(field, (target) => Object.assign(target, { [field]: value }));
+  const editField = (field) => (value) => onEdit({ name: field }, value);
   /**
-   * @param {string} label
    * @param {"trim_start_ms" | "trim_end_ms" | "fade_in_ms" | "fade_out_ms"} field
    * @param {number} max
    * @param {(valueMs: number) => string} formatValue
    */
-  const renderTime = (label, field, max, formatValue) => {
+  const renderTime = (field, max, formatValue) => {
     const value = mix[field] ?? automatic[field] ?? 0;
     return renderSlider(
-      label,
+      FIELD_LABELS[field],
       "",
       { min: 0, max, step: 100, value },
       formatValue,
@@ -204,10 +201,10 @@ export function renderMixControls(performance, mix, onEdit) {
     ...(rendition.has_backing ? [renderGroup("Music", backingVolume)] : []),
     renderGroup(
       "Whole song",
-      renderTime("Start", "trim_start_ms", take.frame_count * FRAME_MS, formatTime),
-      renderTime("End", "trim_end_ms", take.frame_count * FRAME_MS, formatTime),
-      renderTime("Fade in", "fade_in_ms", 10_000, formatSeconds),
-      renderTime("Fade out", "fade_out_ms", 10_000, formatSeconds),
+      renderTime("trim_start_ms", take.frame_count * FRAME_MS, formatTime),
+      renderTime("trim_end_ms", take.frame_count * FRAME_MS, formatTime),
+      renderTime("fade_in_ms", 10_000, formatSeconds),
+      renderTime("fade_out_ms", 10_000, formatSeconds),
     ),
   ];
 }

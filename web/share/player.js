@@ -1,5 +1,6 @@
 import { createElement, getElement } from "../console/dom.js";
 import { formatTime } from "../console/format.js";
+import { watchSlider } from "./slider.js";
 
 const ARROW_KEY_STEPS_MS = new Map([
   ["ArrowLeft", -5000],
@@ -29,12 +30,17 @@ export class Player {
       this.audio.addEventListener(type, () => this.#readState());
     this.#button.onclick = () => this.#setPlaying(!this.#isPlayRequested);
     // A seek can cost a request, so a drag seeks only at its end.
-    this.#slider.oninput = () => {
-      this.#isDragging = true;
-      this.#showProgress(this.#slider.valueAsNumber);
-    };
-    this.#slider.onchange = () => this.#seekTo(this.#slider.valueAsNumber);
-    this.#slider.onpointercancel = () => (this.#isDragging = false);
+    watchSlider(this.#slider, {
+      onPreview: (positionMs) => {
+        this.#isDragging = true;
+        this.#showProgress(positionMs);
+      },
+      onCommit: (positionMs) => this.#seekTo(positionMs),
+      onCancel: () => {
+        this.#isDragging = false;
+        this.#showProgress(this.#positionMs);
+      },
+    });
     this.#slider.onkeydown = (event) => {
       const stepMs = ARROW_KEY_STEPS_MS.get(event.key);
       if (!stepMs) return;

@@ -2,7 +2,7 @@
 /** @import { Performance, Singer } from "./types.js" */
 
 import { createElement, getElement } from "../console/dom.js";
-import { formatDate } from "../console/format.js";
+import { FRAMES_PER_SECOND, formatDate } from "../console/format.js";
 import { renderLyrics } from "../console/lyrics.js";
 import { getShareUrl, makeTakeUrl } from "./link.js";
 import { Player } from "./player.js";
@@ -15,12 +15,31 @@ const PLAYBACK_TYPES = {
 };
 const DOWNLOAD_LABELS = { m4a: "M4A", mp3: "MP3", flac: "FLAC", wav: "WAV" };
 const MAX_FILE_NAME_LENGTH = 60;
+const MAX_POSITION_MS = 12 * 3600 * 1000;
 
 /** @param {string[]} parts */
 function makeFileName(...parts) {
   const name = parts.filter(Boolean).join(" - ");
   const characters = [...name.replace(/[\p{C}\\/:*?"<>|]/gu, "_")];
   return characters.slice(0, MAX_FILE_NAME_LENGTH).join("");
+}
+
+/**
+ * Returns the query parameters that give a stem the passes that the performance has.
+ * @param {Performance | null} performance
+ * @param {number} memberId
+ * @returns {Record<string, string>}
+ */
+function makePassParameters(performance, memberId) {
+  const singer = performance?.rendition.mix.singers.find((entry) => entry.member_id === memberId);
+  /** @param {number} positionMs A mix rounds it down to a frame. */
+  const toSeconds = (positionMs) =>
+    Math.floor((positionMs * FRAMES_PER_SECOND) / 1000) / FRAMES_PER_SECOND;
+  const choices = (singer?.passes ?? []).map(
+    ({ segment, start_ms: startMs = 0, end_ms: endMs = MAX_POSITION_MS }) =>
+      `${memberId}:${segment}:${toSeconds(startMs)}-${toSeconds(endMs)}`,
+  );
+  return choices.length > 0 ? { pass: choices.join(",") } : {};
 }
 
 /** The player, the lyrics, the singers and the downloads. */
@@ -75,7 +94,11 @@ export class TakeView {
     if (this.#soloMemberId !== null) {
       // WAV starts at once at any position. Chromium reuses the audio that the page has loaded
       // from a URL, whatever Cache-Control says, so the URL changes with the take.
-      const parameters = { format: "wav", cache_key: String(take.manifest_revision) };
+      const parameters = {
+        format: "wav",
+        cache_key: String(take.manifest_revision),
+        ...makePassParameters(this.#performance, this.#soloMemberId),
+      };
       return this.player.loadSource(makeTakeUrl(`/stems/${this.#soloMemberId}`, parameters), 0);
     }
     const [format] = Object.entries(PLAYBACK_TYPES).find(([, type]) =>
@@ -112,7 +135,7 @@ export class TakeView {
     const fileName = makeFileName(title, names.join(", "));
     getElement("#downloads").replaceChildren(
       ...Object.entries(DOWNLOAD_LABELS).map(([format, label]) =>
-        this.#renderDownload(label, "the song as " + label, "/rendition", format, fileName),
+        this.#renderDownload(label, "the song as " + label, "/rendition", { format }, fileName),
       ),
     );
     const singers = link.is_limited_to_mix ? [] : participants;
@@ -149,7 +172,8 @@ export class TakeView {
     });
     const path = `/stems/${memberId}`;
     const fileName = makeFileName(title, name);
-    const download = this.#renderDownload("Download", name, path, "flac", fileName);
+    const parameters = { format: "flac", ...makePassParameters(this.#performance, memberId) };
+    const download = this.#renderDownload("Download", name, path, parameters, fileName);
     return createElement("li", {}, createElement("bdi", {}, name), button, download);
   }
 
@@ -165,18 +189,23 @@ export class TakeView {
    * @param {string} text
    * @param {string} subject
    * @param {string} path
-   * @param {string} format
+   * @param {Record<string, string>} parameters They include `format`.
    * @param {string} fileName
    */
-  #renderDownload(text, subject, path, format, fileName) {
-    const href = makeTakeUrl(path, { format });
-    const download = `${fileName}.${format}`;
-    const attributes = { class: "button", href, download, "aria-label": `Download ${subject}` };
+  #renderDownload(text, subject, path, parameters, fileName) {
+    const key = `${path}.${parameters.format}`;
+    const attributes = {
+      class: "button",
+      href: makeTakeUrl(path, parameters),
+      download: `${fileName}.${parameters.format}`,
+      "aria-label": `Download ${subject}`,
+      "data-key": key,
+    };
     const link = createElement("a", attributes, text);
     link.addEventListener("click", async (event) => {
       event.preventDefault();
       if (!(await this.#refreshPage())) return;
-      const currentLink = [...document.links].find((entry) => entry.href === href);
+      const currentLink = [...document.links].find((entry) => entry.dataset.key === key);
       /** @type {HTMLElement | undefined} */ (currentLink?.cloneNode())?.click();
     });
     return link;

@@ -17,6 +17,12 @@ export interface Mix {
   fade_out_ms?: number;
 }
 
+/** A field of a Mix, or with `memberId`, of that singer's SingerMix. */
+export interface MixField {
+  memberId?: number;
+  name: string;
+}
+
 export interface LinkDescription {
   is_limited_to_mix: boolean;
   expires_unix_ms?: number;
