@@ -1431,6 +1431,7 @@ components:
         frame_count: {type: integer}
         title: {type: string}
         track_bytes: {type: integer}
+        timing_warning: {type: string, description: "Present if the uploaded file's timing had to be guessed, so that the track can be early or late."}
         lyrics:
           type: object
           description: Absent in a list and in the response to add_song.

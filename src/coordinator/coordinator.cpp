@@ -86,7 +86,7 @@ class CoordinatorService final : public Coordinator {
         download_api_(take_reader_, render_queue_, file_server_),
         rendition_api_(take_reader_, render_queue_, file_server_, options.object_store,
                        kept_file_cleaner_),
-        song_api_(options.object_store, download_api_, member_reader_),
+        song_api_(environment.random, options.object_store, download_api_, member_reader_),
         upload_api_(environment.scheduler, confirmation_, take_reader_, *store_, room_router_,
                     options.max_overrun),
         api_router_(environment.scheduler, authenticator_, environment.etcd_guard, confirmation_) {

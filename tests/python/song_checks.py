@@ -31,7 +31,7 @@ def check_track_matches_native_decoding(test: unittest.TestCase, cluster: Cluste
     test.assertEqual(song["frame_count"], -(-len(native) // 960))
     errors = (abs(left - right) for left, right in zip(stored, native, strict=True))
     test.assertLess(max(errors), 1e-4)
-    kept_source = cluster.directory / "objects/songs/v1/sources" / song_id
+    [kept_source] = cluster.directory.glob(f"objects/songs/v1/sources/{song_id}.*")
     test.assertEqual(kept_source.read_bytes(), source.read_bytes())
     return [pstdev(stereo[channel::2]) for channel in (0, 1)]
 

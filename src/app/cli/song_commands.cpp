@@ -2,6 +2,7 @@
 
 #include "app/cli/api_connection.h"
 #include "base/frame.h"
+#include "base/log.h"
 #include "base/text.h"
 #include "coordinator/lyrics/lyrics.h"
 #include "platform/files.h"
@@ -32,6 +33,7 @@ void print_song_list(const std::vector<api::StoredSong>& songs) {
 
 void print_song(const api::StoredSong& song) {
   print_song_list({song});
+  if (song.has_timing_warning()) log_warning("{}", song.timing_warning());
   for (const api::LyricLine& line : song.lyrics().lines())
     fmt::print("{:>8}  {}\n", format_song_time(line.start_ms()), quote_text(line.text()));
 }
@@ -56,6 +58,7 @@ Status add_song(const ApiConnection& connection, const SongOptions& options) {
   Result<api::StoredSong> song =
       connection.loop.run_until_ready(connection.client.add_song(title, std::move(*track)));
   if (!song) return Error{song.error().code, options.track_file + ": " + song.error().message};
+  if (song->has_timing_warning()) log_warning("{}: {}", options.track_file, song->timing_warning());
   return connection.print_reply(options.lyrics_file
                                     ? connection.client.set_lyrics(song->id(), *lyrics)
                                     : make_ready_future(song),

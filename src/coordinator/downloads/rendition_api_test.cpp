@@ -140,10 +140,13 @@ class ThreadedRenditionApiTest : public testing::Test {
     exporting::FlacWriter writer(file, 2);
     ASSERT_TRUE(writer.write_samples(audio::synthesize_voice(9, 200, 0.5F)) &&
                 writer.finish_file());
+    const std::string track = *file->read_range(0, SIZE_MAX);
     api::StoredSong song;
-    song.set_track_hash("hash");
+    song.set_id(std::string(kSongId));
+    song.set_track_hash(objects::hash_content(track));
+    song.set_track_bytes(track.size());
     bucket_.objects[fmt::format("songs/v1/entries/{}", kSongId)] = song.SerializeAsString();
-    bucket_.objects[fmt::format("songs/v1/tracks/{}", kSongId)] = *file->read_range(0, SIZE_MAX);
+    bucket_.objects[fmt::format("songs/v1/tracks/{}", kSongId)] = track;
   }
 
   TestWorkers workers_;
@@ -397,6 +400,26 @@ TEST_F(ThreadedRenditionApiTest, ASongOfAnEarlierReleaseIsIndexedAtItsFirstUse) 
 
   bucket_.faults.is_down = true;
   EXPECT_EQ(get(1, "/rendition").status, 503) << "it must not leave out the backing";
+}
+
+TEST_F(ThreadedRenditionApiTest, ADamagedTrackIsNeverServedAndADamagedIndexIsReplaced) {
+  store_song();
+  const std::string path = fmt::format("/v1/songs/{}/track", kSongId);
+  const std::string index_key = fmt::format("songs/v1/indexes/{}", kSongId);
+  std::string& track = bucket_.objects[fmt::format("songs/v1/tracks/{}", kSongId)];
+  // First without an index, and then with one.
+  for (int round = 0; round < 2; ++round) {
+    track[20'000] ^= 1;
+    EXPECT_THAT(get(0, path).body, testing::HasSubstr("data_loss"));
+    EXPECT_THAT(get(0, "/rendition").body, testing::HasSubstr("data_loss"));
+    track[20'000] ^= 1;
+    EXPECT_TRUE(get(0, path).body == track);
+    run_until([&] { return bucket_.objects.contains(index_key); });
+  }
+  const std::string index = bucket_.objects[index_key];
+  bucket_.objects[index_key][2] ^= 1;
+  EXPECT_EQ(get(1, "/rendition").status, 200);
+  run_until([&] { return bucket_.objects[index_key] == index; });
 }
 
 TEST_F(ThreadedRenditionApiTest, TheSweepRemovesTheFilesThatHaveADeletedSong) {

@@ -13,6 +13,10 @@ namespace {
 /// A page holds the whole track in memory, at 23 MB a minute.
 constexpr int64_t kMaxTrackMinutes = 15;
 
+std::string format_sha256(const std::string& bytes) {
+  return fmt::format("{:02x}", fmt::join(protocol::compute_sha256(as_byte_span(bytes)), ""));
+}
+
 /// Returns up to one second of interleaved stereo, or nothing at the end.
 Result<std::vector<float>> read_stereo_block(audio::AudioReader& mix_reader,
                                              audio::AudioReader& side_reader) {
@@ -55,11 +59,12 @@ Result<BackingTrack> convert_backing_track(const std::string& path) {
   Result<std::string> bytes = (*file)->read_range(0, (*file)->get_size());
   if (!bytes) return bytes.error();
   track.flac_bytes = std::move(*bytes);
-  track.sha256 = fmt::format(
-      "{:02x}", fmt::join(protocol::compute_sha256(as_byte_span(track.flac_bytes)), ""));
+  track.sha256 = format_sha256(track.flac_bytes);
   Result<std::string> source = platform::read_file(path, std::numeric_limits<uint32_t>::max());
   if (!source) return source.error();
   track.source_bytes = std::move(*source);
+  track.source_sha256 = format_sha256(track.source_bytes);
+  track.timing_warning = (*mix_reader)->get_timing_warning();
   return track;
 }
 

@@ -15,6 +15,9 @@ struct BackingTrack {
   int64_t sample_count = 0;
   /// The file as it was given.
   std::string source_bytes;
+  std::string source_sha256;
+  /// See audio::AudioReader.
+  std::string timing_warning;
 };
 
 /// Decodes an audio file so that the average of its channels is what a native client plays. Blocks.

@@ -56,23 +56,21 @@ void SharePage::add_routes(ApiRouter& router) {
                     Access::kApiKeyOrAnyLink});
 }
 
-Future<Result<api::StoredSong>> SharePage::read_song(std::string song_id, bool includes_lyrics) {
+Future<Result<api::StoredSong>> SharePage::read_song(pb::Song take_song, bool includes_lyrics) {
   api::StoredSong unknown_song;
-  unknown_song.set_id(song_id);
-  if (!library_ || !parse_song_id(song_id)) co_return unknown_song;
-  Result<api::StoredSong> song = co_await library_->get_song(song_id);
-  if (song.has_error(ErrorCode::kNotFound)) co_return unknown_song;
-  if (!song || !includes_lyrics) co_return song;
-  const Result<api::Lyrics> lyrics = co_await library_->get_lyrics(song_id);
-  if (!lyrics) co_return lyrics.error();
-  *song->mutable_lyrics() = *lyrics;
+  unknown_song.set_id(take_song.id());
+  if (!library_ || !parse_song_id(take_song.id())) co_return unknown_song;
+  const Result<api::StoredSong> song = co_await library_->get_song(take_song.id(), includes_lyrics);
+  const bool is_other_song =
+      song && !take_song.track_hash().empty() && take_song.track_hash() != song->track_hash();
+  if (song.has_error(ErrorCode::kNotFound) || is_other_song) co_return unknown_song;
   co_return song;
 }
 
 ApiReply SharePage::get_song(ApiRequest request) {
   const Result<SnapshotPointer> snapshot = co_await reader_.get_snapshot(request);
   if (!snapshot) co_return snapshot.error();
-  const auto song = co_await read_song((*snapshot)->take.description().song().id(), true);
+  const auto song = co_await read_song((*snapshot)->take.description().song(), true);
   if (!song) co_return song.error();
   co_return api::make_json_response(*song);
 }
@@ -88,7 +86,7 @@ Future<Result<std::string>> SharePage::render_tags(std::string target) {
   if (!snapshot) co_return snapshot.error();
   if (!*snapshot) co_return std::string(kDefaultTitleTag);
   const api::Take& take = (*snapshot)->take;
-  const auto song = co_await read_song(take.description().song().id(), false);
+  const auto song = co_await read_song(take.description().song(), false);
   if (!song) co_return song.error();
   std::string title = song->title().empty() ? song->id() : song->title();
   if (title.empty()) title = "Untitled take";

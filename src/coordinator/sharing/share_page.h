@@ -18,7 +18,7 @@ class SharePage {
  private:
   ApiReply get_song(ApiRequest request);
   /// Has only an id unless the song is stored.
-  Future<Result<api::StoredSong>> read_song(std::string song_id, bool includes_lyrics);
+  Future<Result<api::StoredSong>> read_song(pb::Song take_song, bool includes_lyrics);
   Future<Result<std::string>> render_tags(std::string target);
 
   Scheduler& scheduler_;

@@ -3,7 +3,6 @@
 #include <fmt/core.h>
 
 #include "coordinator/lyrics/lyrics.h"
-#include "coordinator/renditions/track.h"
 
 namespace cuckoo::coordinator {
 namespace {
@@ -12,6 +11,7 @@ constexpr size_t kMaxTitleBytes = 256;
 /// Each song of a page is one read of the object store.
 constexpr int64_t kMaxSongsPerPage = 100;
 constexpr int64_t kMaxTrackTransfers = 512;
+constexpr uint64_t kTrackPartBytes = 1 << 20;
 
 /// An empty `song_id` stands for the list of songs.
 Status check_song_access(const pb::RoomRecord& record, const pb::TicketClaims& ticket,
@@ -29,7 +29,7 @@ using IndexedTrack = std::pair<exporting::BackingTrack, pb::TrackIndex>;
 Result<IndexedTrack> convert_and_index_track(const std::string& path) {
   Result<exporting::BackingTrack> track = exporting::convert_backing_track(path);
   if (!track) return track.error();
-  Result<pb::TrackIndex> index = renditions::index_track(track->flac_bytes);
+  Result<pb::TrackIndex> index = index_song_track(track->flac_bytes, track->sha256);
   if (!index) return index.error();
   return IndexedTrack(std::move(*track), std::move(*index));
 }
@@ -45,11 +45,32 @@ Future<Result<api::Lyrics>> receive_lyrics(http::BodyReader read_part) {
                   fmt::format("the lyrics have over {} bytes", kMaxLyricsBytes)};
 }
 
+struct TrackTransfer {
+  SongLibrary& library;
+  pb::SongEntry entry;
+  std::shared_ptr<const pb::TrackIndex> index;
+  std::shared_ptr<const void> permit;
+  uint64_t offset = 0;
+  /// Read before the headers are sent, so that a missing track gets an error status.
+  std::optional<std::string> first_part;
+};
+
+Future<Result<std::string>> read_track_part(std::shared_ptr<TrackTransfer> transfer) {
+  if (transfer->first_part) co_return *std::exchange(transfer->first_part, std::nullopt);
+  const objects::ObjectRange range{transfer->offset, kTrackPartBytes};
+  if (range.offset >= transfer->index->track_bytes()) co_return std::string();
+  transfer->offset += kTrackPartBytes;
+  co_return co_await transfer->library.read_track(transfer->entry, transfer->index, range);
+}
+
 }  // namespace
 
-SongApi::SongApi(objects::ObjectStore* object_store, DownloadApi& download_api,
+SongApi::SongApi(Random& random, objects::ObjectStore* object_store, DownloadApi& download_api,
                  MemberReader& member_reader)
-    : download_api_(download_api), member_reader_(member_reader) {
+    : random_(random),
+      backing_finder_(download_api.get_queue(), object_store),
+      download_api_(download_api),
+      member_reader_(member_reader) {
   if (object_store != nullptr) library_.emplace(*object_store);
 }
 
@@ -100,7 +121,8 @@ ApiReply SongApi::add_song(ApiRequest request) {
       TakeId(), std::bind_front(convert_and_index_track, (*file)->get_descriptor_path()));
   Result<IndexedTrack> track = co_await conversion;
   if (!track) co_return track.error();
-  auto addition = library_->add_song(title, std::move(track->first), std::move(track->second));
+  auto addition =
+      library_->add_song(title, std::move(track->first), std::move(track->second), random_());
   const Result<api::StoredSong> song = co_await addition;
   if (!song) co_return song.error();
   co_return api::make_json_response(*song, 201);
@@ -117,18 +139,12 @@ ApiReply SongApi::list_songs(ApiRequest request) {
 }
 
 ApiReply SongApi::get_song(ApiRequest request) {
-  auto pending_lyrics = library_->get_lyrics(request.song_id);
-  Result<api::StoredSong> song = co_await library_->get_song(request.song_id);
+  const auto song = co_await library_->get_song(request.song_id, /*includes_lyrics=*/true);
   if (!song) co_return song.error();
-  const Result<api::Lyrics> lyrics = co_await pending_lyrics;
-  if (!lyrics) co_return lyrics.error();
-  *song->mutable_lyrics() = *lyrics;
   co_return api::make_json_response(*song);
 }
 
 ApiReply SongApi::delete_song(ApiRequest request) {
-  const Result<api::StoredSong> song = co_await library_->get_song(request.song_id);
-  if (song.has_error(ErrorCode::kNotFound)) co_return song.error();
   const Status status = co_await library_->delete_song(request.song_id);
   if (!status) co_return status.error();
   co_return api::make_json_response(pb::Empty());
@@ -137,25 +153,30 @@ ApiReply SongApi::delete_song(ApiRequest request) {
 ApiReply SongApi::set_lyrics(ApiRequest request) {
   const Result<api::Lyrics> lyrics = co_await receive_lyrics(request.http.body_reader);
   if (!lyrics) co_return lyrics.error();
-  Result<api::StoredSong> song = co_await library_->get_song(request.song_id);
+  const Result<api::StoredSong> song = co_await library_->set_lyrics(request.song_id, *lyrics);
   if (!song) co_return song.error();
-  const Status status = co_await library_->set_lyrics(request.song_id, *lyrics);
-  if (!status) co_return status.error();
-  *song->mutable_lyrics() = *lyrics;
   co_return api::make_json_response(*song);
 }
 
 ApiReply SongApi::get_track(ApiRequest request) {
-  const Result<api::StoredSong> song = co_await library_->get_song(request.song_id);
-  if (!song) co_return song.error();
+  const Result<pb::SongEntry> entry = co_await library_->get_entry(request.song_id);
+  if (!entry) co_return entry.error();
   if (transfer_permit_.use_count() > kMaxTrackTransfers) {
     co_return Error{ErrorCode::kUnavailable,
                     fmt::format("the coordinator is sending {} tracks", kMaxTrackTransfers)};
   }
+  const auto transfer =
+      std::make_shared<TrackTransfer>(TrackTransfer{*library_, *entry, nullptr, transfer_permit_});
+  const auto index = co_await backing_finder_.get_index(*entry);
+  if (!index) co_return index.error();
+  transfer->index = *index;
+  Result<std::string> part = co_await read_track_part(transfer);
+  if (!part) co_return part.error();
+  transfer->first_part = std::move(*part);
   http::Response response;
   response.headers["content-type"] = "audio/flac";
-  response.headers["content-length"] = std::to_string(song->track_bytes());
-  response.body_reader = library_->open_track(*song, transfer_permit_);
+  response.headers["content-length"] = std::to_string((*index)->track_bytes());
+  response.body_reader = std::bind_front(read_track_part, transfer);
   co_return std::move(response);
 }
 

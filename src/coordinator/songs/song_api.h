@@ -1,5 +1,6 @@
 #pragma once
 
+#include "coordinator/downloads/backing_finder.h"
 #include "coordinator/downloads/download_api.h"
 #include "coordinator/rooms/member_reader.h"
 #include "coordinator/songs/song_library.h"
@@ -10,7 +11,7 @@ namespace cuckoo::coordinator {
 class SongApi {
  public:
   /// Without an `object_store`, every request gets kConflict.
-  SongApi(objects::ObjectStore* object_store, DownloadApi& download_api,
+  SongApi(Random& random, objects::ObjectStore* object_store, DownloadApi& download_api,
           MemberReader& member_reader);
 
   void add_routes(ApiRouter& router);
@@ -27,7 +28,9 @@ class SongApi {
   ApiReply set_lyrics(ApiRequest request);
   ApiReply get_track(ApiRequest request);
 
+  Random& random_;
   std::optional<SongLibrary> library_;
+  BackingFinder backing_finder_;
   DownloadApi& download_api_;
   MemberReader& member_reader_;
   /// Each transfer of a track holds a copy.
