@@ -31,7 +31,10 @@ Status download_rendition(const ApiConnection& connection, TakeId take_id,
     Result<http::Response> part = connection.loop.run_until_ready(reply.get_future());
     if (!part) return part.error();
     const std::string range = part->headers["content-range"];
-    const auto file_size = api::parse_number<uint64_t>(range.substr(range.find('/') + 1));
+    // A FLAC file that is still being rendered has no size yet, and goes on past this range.
+    const auto file_size = range.ends_with("/*")
+                               ? UINT64_MAX
+                               : api::parse_number<uint64_t>(range.substr(range.find('/') + 1));
     if (!file_size) return Error{ErrorCode::kInternal, "the response has no Content-Range"};
     size = *file_size;
     etag = part->headers["etag"];

@@ -30,6 +30,8 @@ struct Request {
   BodyReader body_reader;
   /// True once the client has closed the connection, so that nobody waits for the response.
   std::function<bool()> is_abandoned = [] { return false; };
+  /// True for HTTP/1.0, in which a body without a length looks complete wherever it is cut.
+  bool needs_content_length = false;
 };
 
 struct Response {

@@ -53,8 +53,10 @@ ApiReply FileServer::send_file(const http::Request& request, FilePointer file,
   if (request.method != "POST") headers["accept-ranges"] = "bytes";
   const bool has_body = request.method != "HEAD";
   std::optional<ByteRange> range = parse_byte_range(range_header, kWholeFile.end);
-  if (!file->get_size() && range && *range != kWholeFile) {
-    const Status status = co_await wait_for_range(file, *range);
+  const ByteRange requested = range.value_or(kWholeFile);
+  if (!file->get_size() &&
+      (requested != kWholeFile || (has_body && request.needs_content_length))) {
+    const Status status = co_await wait_for_range(file, requested);
     if (!status) co_return status.error();
   }
   const std::optional<uint64_t> size = file->get_size();

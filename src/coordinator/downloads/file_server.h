@@ -16,7 +16,7 @@ class FileServer {
   DownloadLimiter& get_limiter() { return limiter_; }
 
   /// Resolves once the first bytes are ready. A file whose size is not known yet is sent without a
-  /// length, and any range of it but the whole waits for the rest of its rendering.
+  /// length, unless the request needs one and so waits for the whole rendering.
   ApiReply send_file(const http::Request& request, FilePointer file, http::Headers headers,
                      DownloadLimiter::Permit permit, DownloadGuard guard);
   void collect_metrics(Metrics& metrics) const;

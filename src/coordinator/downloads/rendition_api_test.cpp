@@ -208,6 +208,20 @@ TEST_F(ThreadedRenditionApiTest, ARangeThatEndsAfterAColdFlacGetsItsSize) {
   EXPECT_EQ(get(1, "/rendition?format=flac", "99999990-99999999").status, 416);
 }
 
+TEST_F(ThreadedRenditionApiTest, AColdFlacHasALengthIfTheClientCouldNotSeeACut) {
+  for (const size_t coordinator : {0, 1}) {
+    http::Request request{"GET",
+                          "/v1/takes/" + format_take_id(kTakeId) + "/rendition?format=flac",
+                          {{"authorization", "Bearer " + kTestApiKey}}};
+    if (coordinator == 1) request.headers["range"] = "bytes=0-";
+    request.needs_content_length = true;
+    http::Response response =
+        wait_for(read_body(coordinators_[coordinator].service->handle_request(request)));
+    EXPECT_TRUE(response.body.starts_with("fLaC"));
+    EXPECT_EQ(response.headers["content-length"], std::to_string(response.body.size()));
+  }
+}
+
 TEST_F(ThreadedRenditionApiTest, AKeptFileIsServedWithoutAWorkerOnAnyCoordinator) {
   http::Response rendered = render_and_keep();
   const std::string peaks = get(0, "/rendition/peaks?bucket_count=3").body;

@@ -44,6 +44,7 @@ class HttpConnection {
     if (!status) co_return co_await refuse_request(describe_bad_request(status.error()));
     const bool is_streamed = has_streamed_body();
     http::Request request{message_.method, std::move(message_.target), std::move(message_.headers)};
+    request.needs_content_length = !message_.is_http_1_1;
     request.is_abandoned = [weak_stream = stream_.weak_from_this()] {
       const StreamPointer stream = weak_stream.lock();
       return !stream || stream->is_closed();
