@@ -208,11 +208,12 @@ async function checkConcurrentEdits(fixture) {
   assert.equal(await ann.getByLabel("Pan of Cy").inputValue(), "-0.35");
   await findButton(ann, "Save mix").tap();
   await ann.getByText("Saved. Everyone").waitFor();
+  const { participants } = (await cluster.callApi("GET", takePath)).description;
   assert.deepEqual(await getMix(), {
     fade_in_ms: 2000,
     singers: [
-      { member_id: 3, pan: -0.35, passes: [] },
-      { member_id: 1, offset_ms: -40, passes: [] },
+      { member_id: participants[2].member_id, pan: -0.35, passes: [] },
+      { member_id: participants[0].member_id, offset_ms: -40, passes: [] },
     ],
   });
   await cy.getByText("The mix has been changed since you saved").waitFor();
@@ -253,17 +254,23 @@ async function checkScrollingOverSliders(fixture) {
 }
 
 async function checkSavedPass({ openLink, createLink, cluster, takePath }) {
-  const { segment } = (await cluster.callApi("GET", takePath)).stems[0].ranges[0];
+  const [{ member_id: memberId, ranges }] = (await cluster.callApi("GET", takePath)).stems;
+  const { segment } = ranges[0];
   const page = await openLink((await createLink()).share_path);
   await findButton(page, "Solo Ann").tap();
   const passes = [{ segment }, { segment, start_ms: 1015, end_ms: 2500 }];
-  await cluster.callApi("PUT", `${takePath}/saved-mix`, { singers: [{ member_id: 1, passes }] });
+  await cluster.callApi("PUT", `${takePath}/saved-mix`, {
+    singers: [{ member_id: memberId, passes }],
+  });
   const [download] = await Promise.all([
     page.waitForEvent("download"),
     page.getByRole("link", { name: "Download Ann" }).tap(),
   ]);
   for (const url of [download.url(), await getPlayerProperty(page, "src")]) {
-    assert.equal(new URL(url).searchParams.get("pass"), `1:${segment}:0-43200,1:${segment}:1-2.5`);
+    assert.equal(
+      new URL(url).searchParams.get("pass"),
+      `${memberId}:${segment}:0-43200,${memberId}:${segment}:1-2.5`,
+    );
     assert.ok((await (await fetch(url)).arrayBuffer()).byteLength > 10_000);
   }
   await cluster.callApi("PUT", `${takePath}/saved-mix`, {});

@@ -41,13 +41,12 @@ Error make_damaged_song_error(std::string_view key) {
 
 std::string encode_song_object(const google::protobuf::Message& message) {
   const std::string content = message.SerializeAsString();
-  return content + make_song_checksum_field(content);
+  return make_song_checksum_field(content) + content;
 }
 
 SongObjectState parse_song_object(std::string_view bytes, google::protobuf::Message& message) {
-  const std::string content(
-      bytes.substr(0, bytes.size() - std::min(bytes.size(), kSongChecksumFieldBytes)));
-  if (bytes.ends_with(make_song_checksum_field(content)))
+  const std::string content(bytes.substr(std::min(bytes.size(), kSongChecksumFieldBytes)));
+  if (bytes.starts_with(make_song_checksum_field(content)))
     return message.ParseFromString(content) ? SongObjectState::kChecked : SongObjectState::kDamaged;
   // A checksum that does not match is an unknown field.
   const bool is_valid = message.ParseFromString(std::string(bytes)) &&

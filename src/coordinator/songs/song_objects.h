@@ -30,7 +30,7 @@ std::string make_song_key(std::string_view prefix, std::string_view name);
 std::string make_song_key(std::string_view prefix, const pb::SongEntry& entry);
 Error make_damaged_song_error(std::string_view key);
 
-/// Appends a checksum, as a protobuf field that earlier releases ignore.
+/// Starts with a checksum, so that a cut object has one too. Earlier releases ignore that field.
 std::string encode_song_object(const google::protobuf::Message& message);
 /// Earlier releases wrote no checksum.
 enum class SongObjectState { kChecked, kUnchecked, kDamaged };
