@@ -1592,9 +1592,19 @@ components:
           description: The largest magnitude (0 to 1) in each bucket.
     Erasure:
       type: object
-      required: [erased_take_count, is_complete]
+      required: [erased_take_count, is_complete, remaining_copies]
       properties:
         erased_take_count: {type: integer}
         is_complete:
           type: boolean
-          description: False while the user is in an open take, a store keeps damaged or unarchived files, or a disk from before an accepted loss can return.
+          description: True if remaining_copies is empty. Otherwise repeat the request.
+        remaining_copies: {type: array, items: {$ref: "#/components/schemas/RemainingCopy"}}
+    RemainingCopy:
+      type: object
+      description: Where an erased user's data remains, or can return from.
+      required: [location, message]
+      properties:
+        location:
+          type: string
+          description: One of room, open_take, store, damaged_files, late_chunks, former_disk, archive, rendition and cdn. Later versions can add others.
+        message: {type: string, description: "What remains, for a person to read."}

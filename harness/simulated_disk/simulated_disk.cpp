@@ -150,6 +150,11 @@ class SimulatedDisk::OpenDisk final : public store::ChunkStore {
     co_return Status();
   }
 
+  Future<Status> await_zeroing(store::RetiredBlobs /*retired_blobs*/) override {
+    co_await scheduler_.sleep_for(kReadLatency);
+    co_return Status();
+  }
+
   [[nodiscard]] store::DiskState get_state() const override {
     return {disk_.is_full_ ? 0 : disk_.free_bytes_,
             disk_.capacity_bytes_,

@@ -115,8 +115,10 @@ Future<Result<store::TakeVersion>> ArchivedTakes::get_version(pb::TakeState stat
   const auto attempt = [&](TakeListing listing) -> Future<Result<store::TakeVersion>> {
     const Result<pb::TakeAnnotations> annotations = co_await get_annotations(listing);
     if (!annotations) co_return annotations.error();
-    co_return store::TakeVersion{*listing.revisions.rbegin(), 0, listing.erased_member_ids.size(),
-                                 store::merge_annotations(state.annotations(), *annotations)};
+    co_return store::TakeVersion{
+        *listing.revisions.rbegin(), 0,
+        std::vector(listing.erased_member_ids.begin(), listing.erased_member_ids.end()),
+        store::merge_annotations(state.annotations(), *annotations)};
   };
   co_return co_await retry_with_listing<store::TakeVersion>(state, attempt);
 }

@@ -85,6 +85,7 @@ Future<Status> ChunkMerger::merge_chunks(TakeId take_id, std::string address) {
   }
   const Result<TakeListing> listing = co_await takes_.list_take(state);
   if (!listing) co_return listing.error();
+  pb::TakeState marker = make_marker(state, store::encode_blob_runs(additions->keys));
   if (!listing->is_deleted) {
     for (const MemberId member_id : refused_ids) {
       if (!listing->erased_member_ids.contains(member_id))
@@ -92,8 +93,10 @@ Future<Status> ChunkMerger::merge_chunks(TakeId take_id, std::string address) {
     }
     const auto manifests = co_await reader_.verify_take(*listing);
     if (!manifests) co_return manifests.error();
+    // The marker of an earlier release lists no members.
+    for (const pb::Stem& stem : manifests->rbegin()->second.stems())
+      marker.mutable_archive()->add_member_ids(stem.member_id());
   }
-  const pb::TakeState marker = make_marker(state, store::encode_blob_runs(additions->keys));
   co_return co_await catalog_.write_state(
       store::merge_states(marker, make_removal_state(*listing)));
 }

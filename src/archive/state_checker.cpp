@@ -41,6 +41,9 @@ pb::TakeState make_marker(const pb::TakeState& state, const store::BlobRuns& chu
   marker.mutable_archive()->set_is_moved(true);
   marker.mutable_archive()->set_finish_unix_ms(store::get_finish_unix_ms(state));
   *marker.mutable_archive()->mutable_chunks() = chunks;
+  for (const pb::TakeState::User& user : state.users()) {
+    if (!store::is_moved(state)) marker.mutable_archive()->add_member_ids(user.member_id());
+  }
   return store::merge_states(state, marker);
 }
 

@@ -57,6 +57,8 @@ inline const std::string kEventArchivePrefix = kEventPrefix + "archive/";
 inline const std::string kEventStartKey = kEventPrefix + "start";
 /// As kRoomBarrierKey, for kEventPrefix.
 inline const std::string kEventBarrierKey = kEventPrefix + "barrier";
+/// Empty values with leases, by a keyed hash of an erased user's id. See coordinator::CdnExpiry.
+inline const std::string kCdnErasurePrefix = kKeyPrefix + "cdn-erasures/";
 /// pb::WebhookCursor by the endpoint's name.
 inline const std::string kWebhookPrefix = kKeyPrefix + "webhooks/";
 

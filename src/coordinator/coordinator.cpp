@@ -8,6 +8,7 @@
 #include "cluster/keys.h"
 #include "cluster/relay.h"
 #include "coordinator/downloads/download_api.h"
+#include "coordinator/downloads/removal_api.h"
 #include "coordinator/downloads/rendition_api.h"
 #include "coordinator/downloads/take_api.h"
 #include "coordinator/http/cluster_api.h"
@@ -74,8 +75,9 @@ class CoordinatorService final : public Coordinator {
         member_reader_(confirmation_.get_environment()),
         invitation_api_(confirmation_.get_environment(), authenticator_, room_api_, member_reader_),
         kept_file_cleaner_(environment.scheduler, directory, take_reader_, options.object_store),
-        take_api_(environment.scheduler, room_eraser_, *store_, take_reader_, frame_reader_,
-                  kept_file_cleaner_),
+        take_api_(environment.scheduler, *store_, take_reader_, frame_reader_),
+        removal_api_(confirmation_, room_eraser_, *store_, take_reader_, kept_file_cleaner_,
+                     CdnExpiry(environment, options.cluster_secret, options.cdn_max_age)),
         link_access_(environment.scheduler, take_reader_, options.cdn_max_age),
         link_api_(environment, authenticator_, *store_, take_reader_, member_reader_,
                   annotation_queue_),
@@ -94,6 +96,7 @@ class CoordinatorService final : public Coordinator {
     room_api_.add_routes(api_router_);
     invitation_api_.add_routes(api_router_);
     take_api_.add_routes(api_router_);
+    removal_api_.add_routes(api_router_);
     link_api_.add_routes(api_router_);
     saved_mix_api_.add_routes(api_router_);
     share_page_.add_routes(api_router_);
@@ -222,6 +225,7 @@ class CoordinatorService final : public Coordinator {
   InvitationApi invitation_api_;
   KeptFileCleaner kept_file_cleaner_;
   TakeApi take_api_;
+  RemovalApi removal_api_;
   AnnotationQueue annotation_queue_;
   LinkAccess link_access_;
   LinkApi link_api_;

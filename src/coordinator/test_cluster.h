@@ -14,7 +14,8 @@ inline const std::string kTestApiKey = "test-api-key";
 
 struct TestCoordinator : TestNode {
   TestCoordinator(simulator::Simulation& simulation, const std::string& node_id,
-                  RenderWorkers render_workers = {}, simulator::Bucket* bucket = nullptr)
+                  RenderWorkers render_workers = {}, simulator::Bucket* bucket = nullptr,
+                  Duration cdn_max_age = 0s)
       : TestNode(simulation, node_id, pb::NODE_ROLE_COORDINATOR),
         object_store(bucket ? std::make_unique<simulator::BucketClient>(*bucket, node.process)
                             : nullptr),
@@ -22,7 +23,8 @@ struct TestCoordinator : TestNode {
                                    {.cluster_secret = {1},
                                     .api_keys = {"old-key", kTestApiKey},
                                     .render_workers = std::move(render_workers),
-                                    .object_store = object_store.get()})) {}
+                                    .object_store = object_store.get(),
+                                    .cdn_max_age = cdn_max_age})) {}
   ~TestCoordinator() { node.process.kill(); }
 
   Future<Result<http::Response>> serve_request(http::Request request) {

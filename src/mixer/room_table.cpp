@@ -110,6 +110,8 @@ Future<Result<pb::RoomState>> RoomTable::create_room(pb::CreateRoomRequest reque
   pb::RoomRecord record =
       make_room_record(request.room_id(), request.settings(), placement,
                        context_.environment.scheduler.get_wall_time() - room_age);
+  record.mutable_origin()->set_cluster_id(context_.environment.etcd_guard.get_cluster_id());
+  record.mutable_origin()->set_incarnation(context_.environment.etcd_guard.get_incarnation());
   if (request.coordinator_unix_ms() != 0)
     record.set_coordinator_clock_origin_unix_ms(request.coordinator_unix_ms() - room_age / 1ms);
   const auto room = add_room(thread_index, ArenaRecord(record), RoomTime(room_age));

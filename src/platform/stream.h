@@ -25,6 +25,10 @@ class Stream : public std::enable_shared_from_this<Stream> {
   virtual Future<Status> write_parts(std::span<const std::string_view> parts);
   /// Makes pending and later operations fail. None of them resolves before close() returns.
   virtual void close() = 0;
+  /// The same, and discards the bytes that are written and not sent yet.
+  virtual void abort_connection() { close(); }
+  /// The bytes that were written and that the peer has not acknowledged.
+  virtual size_t get_send_queue_bytes() { return 0; }
   /// True if neither end has closed the stream and there is nothing to read.
   [[nodiscard]] virtual bool is_reusable() = 0;
   /// True if either end has closed the stream, even if there is input left to read.
@@ -43,8 +47,6 @@ class Stream : public std::enable_shared_from_this<Stream> {
   [[nodiscard]] bool has_timed_out() const { return has_timed_out_; }
 
  private:
-  /// The bytes that were written and that the peer has not acknowledged.
-  virtual size_t get_send_queue_bytes() { return 0; }
   void schedule_check(Time deadline);
   void check_deadline(Time timer_time);
   /// Returns false once the idle timeout has expired.

@@ -129,6 +129,18 @@ class TcpStream final : public Stream {
     std::ignore = socket_.close(error);
   }
 
+  void abort_connection() override {
+    error_code error;
+    std::ignore = socket_.set_option(asio::socket_base::linger(true, 0), error);
+    close();
+  }
+
+  size_t get_send_queue_bytes() override {
+    int byte_count = 0;
+    ioctl(socket_.native_handle(), SIOCOUTQ, &byte_count);
+    return byte_count;
+  }
+
   [[nodiscard]] SocketAddress get_remote_address() const override {
     error_code error;
     return from_endpoint(socket_.remote_endpoint(error));
@@ -153,12 +165,6 @@ class TcpStream final : public Stream {
     std::shared_ptr<TcpStream> stream;
     Promise<Status> promise;
   };
-
-  size_t get_send_queue_bytes() override {
-    int byte_count = 0;
-    ioctl(socket_.native_handle(), SIOCOUTQ, &byte_count);
-    return byte_count;
-  }
 
   Future<Result<bool>> schedule_handshake_step(const HandshakeScheduler& scheduler) {
     const Promise<Result<bool>> promise;

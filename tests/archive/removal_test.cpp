@@ -2,7 +2,9 @@
 
 #include "archive/layout.h"
 #include "store/client/take_catalog.h"
+#include "store/client/user_erasure.h"
 #include "tests/archive/archive_cluster.h"
+#include "tests/store/remaining_copies.h"
 
 namespace cuckoo::archive {
 namespace {
@@ -181,7 +183,7 @@ TEST_P(ArchiveRemoval, ReachesAChunkThatTheArchiveLacksAndThatIsKeptUntilThen) {
   EXPECT_THAT(cluster.count_copies(), testing::IsEmpty());
 }
 
-TEST(ArchiveErasure, IsIncompleteWhileAStoreHasAChunkOfAMemberWhomTheArchiveLacks) {
+TEST(ArchiveErasure, FindsALateChunkOfAMemberWhomTheArchiveLacksAndWaitsForNoOtherUsers) {
   ArchiveCluster cluster;
   store::StoreClient& client = cluster.get_client();
   const TakeId take_id = cluster.record_take();
@@ -192,13 +194,48 @@ TEST(ArchiveErasure, IsIncompleteWhileAStoreHasAChunkOfAMemberWhomTheArchiveLack
   ASSERT_TRUE(cluster.wait_until_moved({take_id}));
   cluster.start_store(0);
   cluster.run_for(1min);
-  EXPECT_TRUE(cluster.wait_for(client.erase_user("user-3"))->has_late_chunks);
+  EXPECT_THAT(cluster.wait_for(client.erase_user("user-4"))->remaining_copies, testing::IsEmpty());
   EXPECT_EQ(cluster.count_copies().size(), 1);
+  EXPECT_THAT(cluster.wait_for(client.list_user_takes("user-3", "", 9))->manifests,
+              testing::IsEmpty());
 
-  ASSERT_TRUE(cluster.wait_for(client.delete_take(take_id)));
-  cluster.run_for(10s);
-  EXPECT_FALSE(cluster.wait_for(client.erase_user("user-3"))->has_late_chunks);
+  EXPECT_EQ(cluster.wait_for(client.erase_user("user-3"))->erased_take_count, 1);
+  EXPECT_THAT(cluster.wait_for(store::find_unpurged_stores(client.get_catalog(), "user-3", 2s)),
+              testing::IsEmpty());
   EXPECT_THAT(cluster.count_copies(), testing::IsEmpty());
+  cluster.run_for(2min);
+  EXPECT_THAT(cluster.wait_for(client.erase_user("user-3"))->remaining_copies, testing::IsEmpty());
+  EXPECT_TRUE(cluster.verify_take(take_id));
+}
+
+TEST(ArchiveErasure, IsIncompleteWhileAStoreHasALateChunkThatNoArchiverHasMerged) {
+  ArchiveCluster cluster;
+  store::StoreClient& client = cluster.get_client();
+  const TakeId take_id = cluster.record_take();
+  cluster.run_for(2s);
+  ASSERT_TRUE(cluster.append_to_replica(0, {take_id, 2, take_id.number, 50}));
+  cluster.kill_store(0);
+  cluster.start_coordinators();
+  ASSERT_TRUE(cluster.wait_until_moved({take_id}));
+  cluster.stop_coordinators();
+  cluster.start_store(0);
+  cluster.run_for(1min);
+  EXPECT_TRUE(
+      has_copy(cluster.wait_for(client.erase_user("user-2")), store::CopyLocation::kLateChunks));
+}
+
+TEST_P(ArchiveRemoval, KeepsTheCaptureFencesAsAMoveDoes) {
+  ArchiveCluster cluster;
+  const TakeId take_id = cluster.record_take();
+  pb::CaptureFence fence;
+  fence.set_member_id(2);
+  fence.set_number(3);
+  ASSERT_TRUE(cluster.wait_for(cluster.get_writer().write_fence(take_id, fence)));
+  cluster.start_coordinators();
+  ASSERT_TRUE(cluster.wait_until_moved({take_id}));
+  EXPECT_EQ(store::get_fence_number(cluster.read_state(take_id).capture_fences(), 2), 3);
+  ASSERT_TRUE(remove_second_user(cluster, take_id, GetParam()));
+  EXPECT_EQ(store::get_fence_number(cluster.read_state(take_id).capture_fences(), 2), 3);
 }
 
 TEST(ArchiveErasure, IsNotUndoneByACopyFromAReplicaThatMissedIt) {

@@ -191,7 +191,8 @@ def check_stored_take(cluster: LocalCluster, take_id: str, files: dict[str, byte
         results.add_case("export_identical", response == (206, files["mix.wav"][first:last + 1]),
                          "the download differs from byte", first, "with status", response[0])
     erasure = cluster.call_api(f"/users/{SINGERS[0]}", method="DELETE")
-    results.add_case("erasure", erasure["is_complete"], erasure)
+    messages = [copy["message"] for copy in erasure["remaining_copies"]]
+    results.add_case("erasure", not erasure["is_complete"] and "store-0" in messages[0], erasure)
     cluster.restart_store("store-0")
     cluster.signal_node("store-1", signal.SIGKILL)
     remaining_files = cluster.export_take(take_id, "erased")
@@ -200,6 +201,8 @@ def check_stored_take(cluster: LocalCluster, take_id: str, files: dict[str, byte
         results.add_case("erasure", remaining_files.get(f"{name}.wav") == expected_stem, name)
     cluster.call_api(f"/takes/{take_id}", method="DELETE")
     cluster.restart_store("store-1")
+    wait_until(lambda: cluster.call_api(f"/users/{SINGERS[0]}", method="DELETE")["is_complete"],
+               "a complete erasure")
     cluster.signal_node("store-2", signal.SIGKILL)
     status, _ = cluster.send_request("GET", f"/takes/{take_id}")
     results.add_case("erasure", status == 404, "a deleted take has status", status)

@@ -125,6 +125,23 @@ TEST_F(ThreadedDisk, TransactionsReadTheirOwnWritesOnRealAndSimulatedDisks) {
   }
 }
 
+TEST_F(ThreadedDisk, ZeroingIsAwaitedForDeletedAndRetiredBlobs) {
+  for (const char* key : {"deleted", "retired", "kept"})
+    ASSERT_TRUE(write_blob(key, fmt::format("{} bytes", key)));
+  ASSERT_TRUE(run_write([](DiskTransaction& transaction) {
+    transaction.delete_blob("deleted");
+    transaction.retire_blob("retired");
+  }));
+  auto later_zeroing = store->await_zeroing(RetiredBlobs::kAwait);
+  ASSERT_TRUE(loop.run_until_ready(store->await_zeroing(RetiredBlobs::kIgnore)));
+  EXPECT_FALSE(is_in_a_segment("deleted bytes"));
+  EXPECT_FALSE(later_zeroing.is_ready() && is_in_a_segment("retired bytes"));
+  ASSERT_TRUE(loop.run_until_ready(store->await_zeroing(RetiredBlobs::kZeroNow)));
+  EXPECT_FALSE(is_in_a_segment("retired bytes"));
+  EXPECT_TRUE(loop.run_until_ready(std::move(later_zeroing)));
+  EXPECT_EQ(read_blob("kept"), "kept bytes");
+}
+
 TEST_F(ThreadedDisk, PowerLossKeepsSyncedWritesAndExposesASkippedSync) {
   ASSERT_TRUE(write_blob("synced", "first"));
   switches.skips_sync = true;

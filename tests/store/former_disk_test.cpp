@@ -3,6 +3,7 @@
 
 #include "store/replica/take_table.h"
 #include "tests/known_issue.h"
+#include "tests/store/remaining_copies.h"
 #include "tests/store/store_cluster.h"
 
 namespace cuckoo::store {
@@ -14,7 +15,7 @@ using DiskImages = std::vector<harness::SimulatedDisk::Image>;
 bool is_erasure_complete(StoreCluster& cluster) {
   const Result<UserErasure> erasure = cluster.wait_for(cluster.get_client().erase_user("user-2"));
   EXPECT_TRUE(erasure);
-  return erasure && !erasure->has_unretired_loss;
+  return erasure && !has_copy(erasure, CopyLocation::kFormerDisk);
 }
 
 bool has_second_user(StoreCluster& cluster, TakeId take_id) {
@@ -96,7 +97,8 @@ TEST(FormerDisk, OfAReplicaThatWasDownDuringTheLossKeepsErasuresIncomplete) {
 
   cluster.start_store(0);
   cluster.run_for(1min);
-  ASSERT_TRUE(has_second_user(cluster, take_id));
+  ASSERT_TRUE(cluster.wait_for(cluster.get_client().read_stem(take_id, 1, {})));
+  EXPECT_FALSE(has_second_user(cluster, take_id));
   retire_former_disks(cluster);
   EXPECT_TRUE(is_erasure_complete(cluster));
   EXPECT_FALSE(has_second_user(cluster, take_id));
@@ -132,7 +134,8 @@ TEST(FormerDisk, ThatAnEarlierReleaseMayHaveGivenUpKeepsErasuresIncomplete) {
   cluster.stores[1].disk.restore_image(former_images[1]);
   cluster.start_store(1);
   cluster.run_for(1min);
-  ASSERT_TRUE(has_second_user(cluster, take_id));
+  ASSERT_TRUE(cluster.wait_for(cluster.get_client().read_stem(take_id, 1, {})));
+  EXPECT_FALSE(has_second_user(cluster, take_id));
   retire_former_disks(cluster);
   EXPECT_TRUE(is_erasure_complete(cluster));
   EXPECT_FALSE(has_second_user(cluster, take_id));

@@ -3,6 +3,7 @@
 #include "protocol/mixer_rpc.pb.h"
 #include "store/client/take_state.h"
 #include "store/replica/take_table.h"
+#include "tests/store/remaining_copies.h"
 #include "tests/store/store_cluster.h"
 
 namespace cuckoo::store {
@@ -89,13 +90,13 @@ TEST(Removal, ErasureReachesATakeThatWasOpenWhenEtcdWasLost) {
   ASSERT_TRUE(cluster.wait_until_saved());
   cluster.replace_etcd();
   cluster.run_for(10s);
-  EXPECT_TRUE(cluster.wait_for(client.erase_user("user-3"))->has_open_take);
-  EXPECT_FALSE(cluster.wait_for(client.erase_user("user-4"))->has_open_take);
+  EXPECT_TRUE(has_copy(cluster.wait_for(client.erase_user("user-3")), CopyLocation::kOpenTake));
+  EXPECT_FALSE(has_copy(cluster.wait_for(client.erase_user("user-4")), CopyLocation::kOpenTake));
 
   cluster.run_for(60s);
   const auto erasure = cluster.wait_for(client.erase_user("user-3"));
   EXPECT_EQ(erasure->erased_take_count, 1);
-  EXPECT_FALSE(erasure->has_open_take);
+  EXPECT_FALSE(has_copy(erasure, CopyLocation::kOpenTake));
   ASSERT_TRUE(cluster.wait_until_settled());
   EXPECT_FALSE(is_on_any_disk(cluster, make_payload(late_member_frame)));
   EXPECT_EQ(cluster.read_take(take_id)->size(), 40);
@@ -135,13 +136,13 @@ TEST(Removal, QuarantinedFilesAreReportedUntilTheRebuildDeletesThem) {
   cluster.record_takes(60, 200);
   cluster.stores[0].disk.quarantine_contents();
   cluster.run_for(10s);
-  EXPECT_EQ(cluster.wait_for(client.erase_user("user-3"))->damaged_store_ids,
+  EXPECT_EQ(list_damaged_store_ids(cluster.wait_for(client.erase_user("user-3"))),
             std::vector<std::string>{"store-0"});
   ASSERT_TRUE(cluster.simulation.world.run_until(
       [&] { return !cluster.stores[0].disk.has_quarantined_files(); }, 5min));
   EXPECT_TRUE(cluster.has_three_copies());
   cluster.run_for(2s);
-  EXPECT_TRUE(cluster.wait_for(client.erase_user("user-3"))->damaged_store_ids.empty());
+  EXPECT_TRUE(list_damaged_store_ids(cluster.wait_for(client.erase_user("user-3"))).empty());
 }
 
 TEST(Removal, QuarantinedFilesThatMayHoldTheLastCopyAreKeptAndReported) {
@@ -153,7 +154,7 @@ TEST(Removal, QuarantinedFilesThatMayHoldTheLastCopyAreKeptAndReported) {
   cluster.start_store(1);
   cluster.run_for(1min);
   ASSERT_TRUE(cluster.wait_until_settled());
-  EXPECT_EQ(cluster.wait_for(cluster.get_client().erase_user("user-1"))->damaged_store_ids,
+  EXPECT_EQ(list_damaged_store_ids(cluster.wait_for(cluster.get_client().erase_user("user-1"))),
             std::vector<std::string>{"store-0"});
 }
 

@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include "tests/store/remaining_copies.h"
 #include "tests/store/store_cluster.h"
 
 namespace cuckoo::store {
@@ -23,7 +24,7 @@ class RemovedStoreErasure : public testing::Test {
   }
 
   std::vector<std::string> list_damaged_stores() {
-    return cluster.wait_for(cluster.get_client().erase_user("user-3"))->damaged_store_ids;
+    return list_damaged_store_ids(cluster.wait_for(cluster.get_client().erase_user("user-3")));
   }
 
   void retire_store() {
@@ -59,6 +60,13 @@ TEST_F(RemovedStoreErasure, QuarantinedFilesAndTheRetirementOutlastALossOfEtcd) 
   retire_store();
   lose_and_recover_etcd();
   EXPECT_THAT(list_damaged_stores(), IsEmpty());
+}
+
+TEST_F(RemovedStoreErasure, AKeyThatAnEarlierReleaseWroteOutlastsALossOfEtcd) {
+  ASSERT_TRUE(cluster.simulation.etcd.get_key_space().commit(
+      {.puts = {{cluster::kDamagedStorePrefix + "store-9"}}}));
+  lose_and_recover_etcd();
+  EXPECT_THAT(list_damaged_stores(), ElementsAre("store-0", "store-9"));
 }
 
 }  // namespace

@@ -204,6 +204,10 @@ TEST(Trust, AbandonedDiskJoinsOnlyAfterItsReadmission) {
     StoreCluster cluster;
     TakeId take_id;
     const auto image = abandon_disks(cluster, take_id);
+    // The erasure applies to the take when it returns.
+    std::erase_if(cluster.appended_frames, [](const FrameId& id) { return id.member_id == 2; });
+    std::erase_if(cluster.saved_frames,
+                  [](const auto& entry) { return entry.first.member_id == 2; });
     if (index == 3) cluster.add_store("rack-3");
     for (int start_count = 0; start_count < 2; ++start_count) {
       cluster.kill_store(index);

@@ -156,11 +156,14 @@ void register_link_revocation_command(CLI::App& take, Context& context) {
 Status erase_user_data(const ApiConnection& connection, const std::string& user_id) {
   const auto erasure = connection.loop.run_until_ready(connection.client.erase_user(user_id));
   if (erasure && !erasure->is_complete()) {
-    return Error{ErrorCode::kConflict,
-                 fmt::format("erased the user from {} takes, but an open take or a store's "
-                             "damaged-* directory remains: run this again once the take is "
-                             "finished or the directory is deleted",
-                             erasure->erased_take_count())};
+    std::string message = fmt::format(
+        "erased the user from {} takes, but the erasure is incomplete. Run this again until none "
+        "of "
+        "these remains:",
+        erasure->erased_take_count());
+    for (const api::RemainingCopy& copy : erasure->remaining_copies())
+      message += "\n  " + copy.message();
+    return Error{ErrorCode::kConflict, message};
   }
   return connection.print_reply(make_ready_future(erasure), [](const api::Erasure& result) {
     fmt::print("erased the user from {} takes\n", result.erased_take_count());

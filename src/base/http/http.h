@@ -41,6 +41,10 @@ struct Response {
   /// If set, replaces `body`. A server reads the next part when the last is written, uses chunked
   /// encoding unless `headers` has content-length, and closes the connection on an error.
   BodyReader body_reader;
+  /// Waits until a check of the client's access is due, and makes it unless `is_received()`. A
+  /// server repeats the call until the client has received the streamed body. If it fails, the
+  /// server resets the connection, which discards what the kernel has yet to send.
+  std::function<Future<Status>(std::function<bool()> is_received)> await_access_check;
 };
 
 /// Returns an empty string if the header is absent.

@@ -4,9 +4,8 @@
 
 namespace cuckoo::coordinator {
 
-DownloadGuard::DownloadGuard(const Scheduler& scheduler, TakeReader& reader,
-                             const ApiRequest& request, const api::Take& take,
-                             std::optional<MemberId> member_id)
+DownloadGuard::DownloadGuard(Scheduler& scheduler, TakeReader& reader, const ApiRequest& request,
+                             const api::Take& take, std::optional<MemberId> member_id)
     : scheduler_(scheduler),
       reader_(reader),
       take_id_(request.take_id),
@@ -16,6 +15,14 @@ DownloadGuard::DownloadGuard(const Scheduler& scheduler, TakeReader& reader,
   for (const api::Stem& stem : take.stems()) {
     if (!member_id || *member_id == stem.member_id()) member_ids_.push_back(stem.member_id());
   }
+}
+
+Future<Status> DownloadGuard::await_check(std::function<bool()> is_received) {
+  constexpr Duration kReadAllowance = 1s;
+  const Duration delay = check_time_ + kCheckInterval - kReadAllowance - scheduler_.now();
+  co_await scheduler_.sleep_for(std::max<Duration>(delay, 0s));
+  if (is_received()) co_return Status();
+  co_return co_await check_access();
 }
 
 Future<Status> DownloadGuard::check_access() {

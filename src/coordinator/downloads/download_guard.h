@@ -12,7 +12,7 @@ class DownloadGuard {
   static constexpr Duration kCheckInterval = 5s;
 
   /// `take` was read for `request`. The file has the voice of `member_id`, or else all voices.
-  DownloadGuard(const Scheduler& scheduler, TakeReader& reader, const ApiRequest& request,
+  DownloadGuard(Scheduler& scheduler, TakeReader& reader, const ApiRequest& request,
                 const api::Take& take, std::optional<MemberId> member_id = std::nullopt);
 
   [[nodiscard]] bool is_check_due() const {
@@ -20,9 +20,11 @@ class DownloadGuard {
   }
   /// Also fails if the take cannot be read. The guard must outlive the call.
   Future<Status> check_access();
+  /// Waits until shortly before the next check is due, and then makes it unless `is_received()`.
+  Future<Status> await_check(std::function<bool()> is_received);
 
  private:
-  const Scheduler& scheduler_;
+  Scheduler& scheduler_;
   TakeReader& reader_;
   TakeId take_id_;
   uint32_t revision_;

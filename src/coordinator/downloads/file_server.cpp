@@ -36,7 +36,8 @@ Future<Status> wait_for_range(FilePointer file, ByteRange range) {
 struct FileServer::Transfer {
   FilePointer file;
   DownloadLimiter::Permit permit;
-  DownloadGuard guard;
+  /// Outlives the transfer while the kernel sends its last bytes.
+  std::shared_ptr<DownloadGuard> guard;
   ByteRange remaining;
   /// Rises with each part, so that the listener who has got the least is served first.
   int rank = RenderQueue::kUrgentRank;
@@ -68,8 +69,8 @@ ApiReply FileServer::send_file(const http::Request& request, FilePointer file,
   }
 
   const ByteRange body = range.value_or(ByteRange{0, size.value_or(kWholeFile.end)});
-  const auto transfer =
-      std::make_shared<Transfer>(Transfer{file, std::move(permit), std::move(guard), body});
+  const auto transfer = std::make_shared<Transfer>(
+      Transfer{file, std::move(permit), std::make_shared<DownloadGuard>(std::move(guard)), body});
   http::Response response;
   if (range) {
     response.status = 206;
@@ -84,6 +85,7 @@ ApiReply FileServer::send_file(const http::Request& request, FilePointer file,
   }
   response.headers = std::move(headers);
   response.body_reader = std::bind_front(&FileServer::read_next_part, this, transfer);
+  response.await_access_check = std::bind_front(&DownloadGuard::await_check, transfer->guard);
   co_return std::move(response);
 }
 
@@ -94,8 +96,8 @@ Future<Result<std::string>> FileServer::read_next_part(std::shared_ptr<Transfer>
   Result<std::string> part = co_await transfer->file->read_part(
       remaining.begin, std::min(kPartBytes, remaining.end - remaining.begin), transfer->rank++);
   if (!part) co_return part.error();
-  while (transfer->guard.is_check_due()) {
-    const Status status = co_await transfer->guard.check_access();
+  while (transfer->guard->is_check_due()) {
+    const Status status = co_await transfer->guard->check_access();
     if (!status) co_return status.error();
   }
   remaining.begin += part->size();

@@ -10,12 +10,18 @@
 namespace cuckoo::coordinator {
 namespace {
 
-constexpr size_t kDeletionConcurrency = 4;
+constexpr size_t kDeletionConcurrency = 8;
+constexpr size_t kUserEntryConcurrency = 16;
+constexpr Duration kWriterPollInterval = 200ms;
 /// Sorts after every character of a key.
 const std::string kEndOfKeys = "~";
 
 bool has_kept_backing(const std::string& key) {
   return key.find(kKeptBackingSuffix) != std::string::npos;
+}
+
+std::string make_marker_prefix(const pb::NodeRecord& node) {
+  return fmt::format("{}{:016x}-", kKeptWriterPrefix, node.incarnation());
 }
 
 }  // namespace
@@ -45,7 +51,24 @@ Future<Status> KeptFileCleaner::visit_keys(std::string prefix, std::string start
 Future<Result<SnapshotPointer>> KeptFileCleaner::find_take(TakeId take_id) {
   const Result<SnapshotPointer> snapshot =
       co_await reader_.get_snapshot(take_id, store::kNewestRevision);
-  co_return snapshot.has_error(ErrorCode::kNotFound) ? SnapshotPointer() : snapshot;
+  if (snapshot.has_error(ErrorCode::kNotFound) || snapshot.has_error(ErrorCode::kDataLoss))
+    co_return SnapshotPointer();
+  // Here, kConflict stands for a writer.
+  if (!snapshot) co_return Error{ErrorCode::kUnavailable, snapshot.error().message};
+  co_return snapshot;
+}
+
+std::string KeptFileCleaner::create_marker_name() {
+  return make_marker_prefix(directory_.get_self()) + std::to_string(++marker_count_);
+}
+
+const pb::NodeRecord* KeptFileCleaner::find_writer(const std::string& key) const {
+  const std::string_view name = std::string_view(key).substr(key.rfind('/') + 1);
+  if (!name.starts_with(kKeptWriterPrefix)) return nullptr;
+  for (const auto& [node_id, node] : directory_.get_nodes()) {
+    if (name.starts_with(make_marker_prefix(node))) return &node;
+  }
+  return nullptr;
 }
 
 Future<Status> KeptFileCleaner::clean_take(TakeId take_id) {
@@ -72,8 +95,19 @@ Future<Status> KeptFileCleaner::clean_take(TakeId take_id) {
       return key.starts_with(current_prefix) && !(is_song_deleted && has_kept_backing(key));
     });
   }
+  Status writer_status;
+  std::erase_if(keys, [&](const std::string& key) {
+    const pb::NodeRecord* writer = find_writer(key);
+    if (writer == nullptr) return false;
+    writer_status = Error{ErrorCode::kConflict,
+                          fmt::format("coordinator {} is still writing a rendition of take {}",
+                                      writer->id(), format_take_id(take_id))};
+    return true;
+  });
   const auto delete_key = [&](size_t index) { return object_store_->delete_object(keys[index]); };
-  co_return co_await store::run_concurrently(keys.size(), kDeletionConcurrency, delete_key);
+  const Status deletion =
+      co_await store::run_concurrently(keys.size(), kDeletionConcurrency, delete_key);
+  co_return deletion ? writer_status : deletion;
 }
 
 Future<Status> KeptFileCleaner::clean_user_entry(std::string key) {
@@ -92,9 +126,41 @@ Future<Status> KeptFileCleaner::clean_user_entry(std::string key) {
   co_return co_await object_store_->delete_object(key);
 }
 
-Future<Status> KeptFileCleaner::clean_user(const std::string& user_id) {
-  return visit_keys(make_kept_user_prefix(user_id), "", kEndOfKeys,
-                    std::bind_front(&KeptFileCleaner::clean_user_entry, this));
+Future<Status> KeptFileCleaner::wait_for_writers(std::function<Future<Status>()> clean,
+                                                 Time deadline) {
+  while (true) {
+    const Status status = co_await clean();
+    if (!status.has_error(ErrorCode::kConflict) || scheduler_.now() >= deadline) co_return status;
+    co_await scheduler_.sleep_for(kWriterPollInterval);
+  }
+}
+
+Future<Status> KeptFileCleaner::purge_take(TakeId take_id, Duration timeout) {
+  return wait_for_writers([this, take_id] { return clean_take(take_id); },
+                          scheduler_.now() + timeout);
+}
+
+Future<Result<store::RemainingCopies>> KeptFileCleaner::purge_user(std::string user_id,
+                                                                   Duration timeout) {
+  const Time deadline = scheduler_.now() + timeout;
+  std::vector<std::string> keys;
+  const KeyVisitor add_key = [&](std::string key) {
+    keys.push_back(std::move(key));
+    return make_ready_future(Status());
+  };
+  Status status = co_await visit_keys(make_kept_user_prefix(user_id), "", kEndOfKeys, add_key);
+  store::RemainingCopies copies;
+  const auto purge_entry = [&](size_t index) -> Future<Status> {
+    auto cleaning = wait_for_writers([&] { return clean_user_entry(keys[index]); }, deadline);
+    const Status outcome = co_await cleaning;
+    if (!outcome.has_error(ErrorCode::kConflict)) co_return outcome;
+    copies.push_back({store::CopyLocation::kRendition, outcome.error().message});
+    co_return Status();
+  };
+  if (status)
+    status = co_await store::run_concurrently(keys.size(), kUserEntryConcurrency, purge_entry);
+  if (!status) co_return status.error();
+  co_return copies;
 }
 
 Future<Status> KeptFileCleaner::sweep_keys() {
@@ -118,7 +184,7 @@ Future<Status> KeptFileCleaner::sweep_keys() {
   Status last_failure;
   const auto note_failure = [&](Future<Status> cleaning) -> Future<Status> {
     const Status status = co_await cleaning;
-    if (!status) last_failure = status;
+    if (!status && !status.has_error(ErrorCode::kConflict)) last_failure = status;
     co_return Status();
   };
   TakeId last_take_id;

@@ -6,12 +6,15 @@
 //   renditions/v1/takes/TAKE/STATE/FILE.entry   pb::KeptFile, written last
 //   renditions/v1/takes/TAKE/STATE/FILE.N       Part N of the file
 //   renditions/v1/users/USER_HASH/TAKE          Empty, written first, for each singer
+//   renditions/v1/takes/TAKE/STATE/writer-ID-N  Empty, while the coordinator whose NodeRecord has
+//                                               the incarnation ID writes its Nth file
 // The FILE of a rendition with a backing ends with kKeptBackingSuffix.
 
 namespace cuckoo::coordinator {
 
 inline const std::string kKeptTakesPrefix = "renditions/v1/takes/";
 inline const std::string kKeptUsersPrefix = "renditions/v1/users/";
+inline const std::string kKeptWriterPrefix = "writer-";
 inline const std::string kKeptBackingSuffix = "-backing";
 
 /// Returns a text that changes with the take's revision and its erasures.

@@ -13,6 +13,9 @@ namespace {
 constexpr uint64_t kKeptChunkBytes = 256 << 10;
 constexpr uint32_t kChunksPerPart = 16;
 constexpr uint64_t kKeptPartBytes = kChunksPerPart * kKeptChunkBytes;
+/// A write that has timed out can still take effect, so its marker stays for this long.
+constexpr Duration kLateWriteDelay = 1min;
+constexpr Duration kCleaningRetryDelay = 10s;
 const std::string kEntrySuffix = "entry";
 
 std::string make_key_stem(const KeptFileId& id) {
@@ -54,29 +57,77 @@ Future<Result<std::string>> KeptFiles::fetch_chunk(std::string key_stem, uint32_
 }
 
 Future<Status> KeptFiles::keep_file(KeptFileId id, FilePointer file) {
+  Write write{id};
   co_await write_permits_.acquire_permit();
-  const Status status = co_await write_if_current(id, file);
+  const Status status = co_await write_if_current(write, file);
   write_permits_.release_permit();
-  // Also after a failed write, which can have taken effect.
-  const Status cleaning = co_await cleaner_.clean_take(id.take_id);
+  if (status.has_error(ErrorCode::kUnknownOutcome) && !write.marker_key.empty()) {
+    finish_write_later(write, kLateWriteDelay);
+    write.marker_key.clear();
+  }
+  const Status cleaning = co_await finish_write(write);
+  if (!cleaning && !write.marker_key.empty()) finish_write_later(write, kCleaningRetryDelay);
   co_return status ? cleaning : status;
 }
 
-Future<Status> KeptFiles::write_if_current(KeptFileId id, FilePointer file) {
-  const Result<SnapshotPointer> snapshot =
-      co_await reader_.get_snapshot(id.take_id, store::kNewestRevision);
-  if (snapshot.has_error(ErrorCode::kNotFound)) co_return Status();
-  if (!snapshot) co_return snapshot.error();
-  if (hash_take_state(**snapshot) != id.state_hash) co_return Status();
-  for (const pb::Participant& participant : (*snapshot)->take.description().participants()) {
-    const Status status = co_await object_store_.put_object(
-        make_kept_user_prefix(participant.user_id()) + format_take_id(id.take_id), "");
-    if (!status) co_return status;
+Future<Status> KeptFiles::finish_write(Write write) {
+  Status status = co_await cleaner_.clean_take(write.id.take_id);
+  if (status.has_error(ErrorCode::kConflict)) status = Status();
+  if (status && !write.marker_key.empty())
+    status = co_await object_store_.delete_object(write.marker_key);
+  // An erasure can have listed the user's entries before these were written.
+  for (const std::string& key : write.user_keys) {
+    if (status && write.is_outdated) status = co_await cleaner_.clean_user_entry(key);
+    if (status.has_error(ErrorCode::kConflict)) status = Status();
   }
-  co_return co_await write_parts(make_key_stem(id), file);
+  co_return status;
 }
 
-Future<Status> KeptFiles::write_parts(std::string key_stem, FilePointer file) {
+Detached KeptFiles::finish_write_later(Write write, Duration delay) {
+  for (;; delay = kCleaningRetryDelay) {
+    co_await queue_.get_scheduler().sleep_for(delay);
+    const Status status = co_await finish_write(write);
+    if (status) co_return;
+  }
+}
+
+Future<Result<SnapshotPointer>> KeptFiles::read_take(Write& write) {
+  const Result<SnapshotPointer> snapshot =
+      co_await reader_.get_snapshot(write.id.take_id, store::kNewestRevision);
+  if (!snapshot && !snapshot.has_error(ErrorCode::kNotFound)) co_return snapshot;
+  write.is_outdated = !snapshot || hash_take_state(**snapshot) != write.id.state_hash;
+  co_return write.is_outdated ? SnapshotPointer() : *snapshot;
+}
+
+Future<Status> KeptFiles::put_if_current(Write& write, std::string key, std::string content) {
+  const Result<SnapshotPointer> snapshot = co_await read_take(write);
+  if (!snapshot) co_return snapshot.error();
+  if (write.is_outdated) co_return Status();
+  co_return co_await object_store_.put_object(std::move(key), std::move(content));
+}
+
+// The take is read again after the entries and the marker are written. So either that read finds a
+// removal, or the removal finds them.
+Future<Status> KeptFiles::write_if_current(Write& write, FilePointer file) {
+  const Result<SnapshotPointer> snapshot = co_await read_take(write);
+  if (!snapshot) co_return snapshot.error();
+  if (write.is_outdated) co_return Status();
+  const TakeId take_id = write.id.take_id;
+  for (const pb::Participant& participant : (*snapshot)->take.description().participants()) {
+    write.user_keys.push_back(make_kept_user_prefix(participant.user_id()) +
+                              format_take_id(take_id));
+    const Status status = co_await object_store_.put_object(write.user_keys.back(), "");
+    if (!status) co_return status;
+  }
+  write.marker_key = fmt::format("{}{}/{}", make_kept_take_prefix(take_id), write.id.state_hash,
+                                 cleaner_.create_marker_name());
+  const Status status = co_await object_store_.put_object(write.marker_key, "");
+  if (!status) co_return status;
+  co_return co_await write_parts(write, file);
+}
+
+Future<Status> KeptFiles::write_parts(Write& write, FilePointer file) {
+  const std::string key_stem = make_key_stem(write.id);
   pb::KeptFile entry;
   entry.set_byte_count(file->get_size().value_or(0));
   for (uint64_t offset = 0; offset < entry.byte_count(); offset += kKeptPartBytes) {
@@ -91,11 +142,11 @@ Future<Status> KeptFiles::write_parts(std::string key_stem, FilePointer file) {
       // Lets the event loop answer requests.
       co_await queue_.get_scheduler().sleep_for(0s);
     }
-    const Status status = co_await object_store_.put_object(
-        key_stem + std::to_string(offset / kKeptPartBytes), std::move(part));
-    if (!status) co_return status;
+    const Status status = co_await put_if_current(
+        write, key_stem + std::to_string(offset / kKeptPartBytes), std::move(part));
+    if (!status || write.is_outdated) co_return status;
   }
-  co_return co_await object_store_.put_object(key_stem + kEntrySuffix, entry.SerializeAsString());
+  co_return co_await put_if_current(write, key_stem + kEntrySuffix, entry.SerializeAsString());
 }
 
 }  // namespace cuckoo::coordinator

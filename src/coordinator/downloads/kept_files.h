@@ -34,10 +34,28 @@ class KeptFiles {
   Future<Status> keep_file(KeptFileId id, FilePointer file);
 
  private:
+  /// One call of keep_file().
+  struct Write {
+    KeptFileId id;
+    /// Of the entries in the index by user.
+    std::vector<std::string> user_keys;
+    /// Empty until the marker's write has begun.
+    std::string marker_key;
+    bool is_outdated = false;
+  };
+
   Future<Result<std::string>> fetch_chunk(std::string key_stem, uint32_t chunk,
                                           uint64_t expected_hash);
-  Future<Status> write_if_current(KeptFileId id, FilePointer file);
-  Future<Status> write_parts(std::string key_stem, FilePointer file);
+  /// Sets write.is_outdated, and then returns null, if the take's newest state is another.
+  Future<Result<SnapshotPointer>> read_take(Write& write);
+  /// Reads the take first, and writes nothing if `write` is outdated.
+  Future<Status> put_if_current(Write& write, std::string key, std::string content);
+  Future<Status> write_if_current(Write& write, FilePointer file);
+  Future<Status> write_parts(Write& write, FilePointer file);
+  /// Removes the take's outdated files, and then the marker.
+  Future<Status> finish_write(Write write);
+  /// Repeats finish_write() until it succeeds.
+  Detached finish_write_later(Write write, Duration delay);
 
   RenderQueue& queue_;
   TakeReader& reader_;

@@ -350,7 +350,7 @@ TEST_F(ThreadedRenditionApiTest, ARequestThatStallsAcrossARevocationGetsNoAudio)
 }
 
 TEST_F(ThreadedRenditionApiTest, AWriteThatEndsAfterAnErasureOnAnotherCoordinatorIsRemoved) {
-  // The write of the entry takes effect only after the erasure has succeeded.
+  // The write of the entry takes effect only after the erasure has cleaned the take.
   std::optional<simulator::Bucket::Request> delayed_write;
   bucket_.request_hook = [&](const simulator::Bucket::Request& request) -> Status {
     if (request.kind != RequestKind::kPut || !request.key.ends_with(".entry")) return {};
@@ -360,11 +360,66 @@ TEST_F(ThreadedRenditionApiTest, AWriteThatEndsAfterAnErasureOnAnotherCoordinato
   };
   ASSERT_EQ(get(0, "/rendition").status, 200);
   run_until([&] { return delayed_write.has_value(); });
-  EXPECT_EQ(wait_for(send_request(1, "DELETE", "/v1/users/user-1")).status, 200);
-  ASSERT_EQ(count_keys(kKeptTakesPrefix), 0);
+  EXPECT_THAT(wait_for(send_request(1, "DELETE", "/v1/users/user-1")).body,
+              testing::HasSubstr(R"("location":"rendition")"));
+  ASSERT_EQ(count_keys(kKeptTakesPrefix), count_keys(kKeptWriterPrefix));
   ASSERT_TRUE(bucket_.apply_request(*delayed_write));
   coordinators_[0].node.process.resume();
   run_until([&] { return count_keys(kKeptTakesPrefix) == 0; });
+  EXPECT_THAT(wait_for(send_request(1, "DELETE", "/v1/users/user-1")).body,
+              testing::HasSubstr(R"("is_complete":true)"));
+}
+
+TEST_F(ThreadedRenditionApiTest, ARepeatedErasureRemovesWhatAWriterLeftThatWasKilledSince) {
+  std::optional<simulator::Bucket::Request> delayed_write;
+  bucket_.request_hook = [&](const simulator::Bucket::Request& request) -> Status {
+    if (request.kind != RequestKind::kPut || !request.key.ends_with(".0")) return {};
+    delayed_write = request;
+    coordinators_[0].node.process.pause();
+    return {};
+  };
+  ASSERT_EQ(get(0, "/rendition").status, 200);
+  run_until([&] { return delayed_write.has_value(); });
+  const auto is_erasure_complete = [&] {
+    return wait_for(send_request(1, "DELETE", "/v1/users/user-1"))
+               .body.find(R"("is_complete":true)") != std::string::npos;
+  };
+  EXPECT_FALSE(is_erasure_complete());
+  ASSERT_TRUE(bucket_.apply_request(*delayed_write));
+  // The writer's registration expires.
+  cluster_.run_for(1min);
+  EXPECT_TRUE(is_erasure_complete());
+  EXPECT_EQ(count_keys(kKeptTakesPrefix), 0);
+}
+
+TEST_F(ThreadedRenditionApiTest, AnErasureCleansTheUsersTakesConcurrently) {
+  for (RoomId room_id = 0xb0; room_id < 0xb8; ++room_id) {
+    const std::string take_id = format_take_id({room_id, 1});
+    bucket_.objects[kKeptTakesPrefix + take_id + "/state/file.0"] = "audio";
+    bucket_.objects[make_kept_user_prefix("user-1") + take_id] = "";
+  }
+  size_t early_list_count = 0;
+  bucket_.request_hook = [&](const simulator::Bucket::Request& request) {
+    if (request.kind == RequestKind::kList && request.key.starts_with(kKeptTakesPrefix) &&
+        count_keys(kKeptUsersPrefix) == 8)
+      ++early_list_count;
+    return Status();
+  };
+  EXPECT_EQ(wait_for(send_request(1, "DELETE", "/v1/users/user-1")).status, 200);
+  EXPECT_GT(early_list_count, 1) << "a take was listed only once the previous one was clean";
+  EXPECT_EQ(count_keys("renditions/"), 0);
+}
+
+TEST_F(ThreadedRenditionApiTest, TheAccessCheckOfAStalledDownloadFailsWithinItsInterval) {
+  const http::Response response = wait_for(start_request(0, "GET", "/rendition"));
+  workers_.wait_until_idle(cluster_);
+  const auto is_received = [] { return false; };
+  EXPECT_TRUE(wait_for(response.await_access_check(is_received)));
+  auto check = response.await_access_check(is_received);
+  ASSERT_TRUE(wait_for(cluster_.get_client().erase_user("user-1")));
+  cluster_.run_for(DownloadGuard::kCheckInterval - 500ms);
+  ASSERT_TRUE(check.is_ready());
+  EXPECT_FALSE(check.take_value());
 }
 
 TEST_F(ThreadedRenditionApiTest, ARenderingThatEndsAfterAnErasureWritesNothing) {

@@ -1,8 +1,5 @@
 #include "coordinator/downloads/take_api.h"
 
-#include <fmt/core.h>
-
-#include "base/log.h"
 #include "coordinator/http/api_views.h"
 #include "protocol/room_state.h"
 
@@ -23,13 +20,11 @@ Result<http::Response> make_frames_response(const ApiRequest& request, Result<st
 
 }  // namespace
 
-TakeApi::TakeApi(Scheduler& scheduler, RoomEraser& room_eraser, store::StoreClient& store,
-                 TakeReader& reader, FrameReader& frame_reader, KeptFileCleaner& cleaner)
-    : room_eraser_(room_eraser),
-      store_(store),
+TakeApi::TakeApi(Scheduler& scheduler, store::StoreClient& store, TakeReader& reader,
+                 FrameReader& frame_reader)
+    : store_(store),
       reader_(reader),
       frame_reader_(frame_reader),
-      cleaner_(cleaner),
       frame_reads_(scheduler, kMaxConcurrentFrameReads) {}
 
 void TakeApi::add_routes(ApiRouter& router) {
@@ -39,16 +34,11 @@ void TakeApi::add_routes(ApiRouter& router) {
   router.add_route(
       {"GET", "/v1/users/{user_id}/takes", bind(&TakeApi::list_finished_takes), paging});
   router.add_route({"GET", "/v1/takes", bind(&TakeApi::list_finished_takes), paging});
-  router.add_route({.method = "DELETE",
-                    .path = "/v1/users/{user_id}",
-                    .handler = bind(&TakeApi::erase_user),
-                    .needs_index = true});
   router.add_route({"GET",
                     "/v1/takes/{take_id}",
                     bind(&TakeApi::get_take),
                     {"revision"},
                     Access::kApiKeyOrAnyLink});
-  router.add_route({"DELETE", "/v1/takes/{take_id}", bind(&TakeApi::delete_take)});
   router.add_route({"GET",
                     "/v1/takes/{take_id}/frames",
                     bind(&TakeApi::list_frames),
@@ -97,19 +87,6 @@ ApiReply TakeApi::get_take(ApiRequest request) {
   co_return api::make_json_response(*take);
 }
 
-ApiReply TakeApi::delete_take(ApiRequest request) {
-  Status status = co_await store_.delete_take(request.take_id);
-  if (status.has_error(ErrorCode::kNotFound)) {
-    const Result<api::Take> take = co_await reader_.get_finished_take(request.take_id);
-    if (!take) co_return take.error();
-    status = co_await store_.delete_take(request.take_id);
-  }
-  if (!status) co_return status.error();
-  status = co_await cleaner_.clean_take(request.take_id);
-  if (!status) co_return Error{ErrorCode::kUnknownOutcome, status.error().message};
-  co_return api::make_json_response(pb::Empty());
-}
-
 ApiReply TakeApi::list_frames(ApiRequest request) {
   co_await frame_reads_.acquire_permit();
   auto page = co_await frame_reader_.list_frames(request.take_id, request.revision,
@@ -139,41 +116,6 @@ ApiReply TakeApi::read_frames(ApiRequest request) {
         co_await reader_.get_finished_take(request.take_id, request.revision);
     if (!take) co_return take.error();
   }
-}
-
-ApiReply TakeApi::erase_user(ApiRequest request) {
-  // Checked first: a take that finishes during the erasure can be missed by it.
-  const auto rooms = co_await room_eraser_.find_user_rooms(request.user_id);
-  if (!rooms) co_return rooms.error();
-  // The stores come first, because only the first step can fail without an effect.
-  const Result<store::UserErasure> result = co_await store_.erase_user(request.user_id);
-  if (!result) co_return result.error();
-  const Result<bool> are_rooms_erased =
-      co_await room_eraser_.erase_user(request.user_id, rooms->former_room_ids);
-  if (!are_rooms_erased) co_return are_rooms_erased.error();
-  // Otherwise a backup of etcd from before the erasure could go unnoticed.
-  const Status record_status = co_await store_.record_etcd_revision();
-  if (!record_status) co_return Error{ErrorCode::kUnknownOutcome, record_status.error().message};
-  const Status cleaning_status = co_await cleaner_.clean_user(request.user_id);
-  if (!cleaning_status)
-    co_return Error{ErrorCode::kUnknownOutcome, cleaning_status.error().message};
-  api::Erasure erasure;
-  erasure.set_is_complete(!rooms->is_active && *are_rooms_erased);
-  erasure.set_erased_take_count(result->erased_take_count);
-  if (result->has_open_take || result->has_late_chunks || result->has_unretired_loss ||
-      !result->damaged_store_ids.empty())
-    erasure.set_is_complete(false);
-  if (result->has_unretired_loss) {
-    log_warning(
-        "a user erasure is incomplete: a disk from before an accepted loss or the upgrade can "
-        "return. Create retire-former-disks once none will (docs/runbooks/store-down.md)");
-  }
-  if (result->has_late_chunks)
-    log_warning("a user erasure is incomplete: a store has chunks that the archive lacks");
-  for (const std::string& store_id : result->damaged_store_ids) {
-    log_warning("a user erasure is incomplete: store {} has a damaged-* directory", store_id);
-  }
-  co_return api::make_json_response(erasure);
 }
 
 }  // namespace cuckoo::coordinator

@@ -2,17 +2,16 @@
 
 #include "base/semaphore.h"
 #include "coordinator/downloads/frame_reader.h"
-#include "coordinator/downloads/kept_file_cleaner.h"
+#include "coordinator/downloads/take_reader.h"
 #include "coordinator/http/api_router.h"
-#include "coordinator/rooms/room_eraser.h"
 
 namespace cuckoo::coordinator {
 
-/// The routes for takes and their frames, and for users' data.
+/// The routes that read takes and their frames.
 class TakeApi {
  public:
-  TakeApi(Scheduler& scheduler, RoomEraser& room_eraser, store::StoreClient& store,
-          TakeReader& reader, FrameReader& frame_reader, KeptFileCleaner& cleaner);
+  TakeApi(Scheduler& scheduler, store::StoreClient& store, TakeReader& reader,
+          FrameReader& frame_reader);
 
   void add_routes(ApiRouter& router);
 
@@ -21,16 +20,12 @@ class TakeApi {
   /// Of one user, or of all if the path names none.
   ApiReply list_finished_takes(ApiRequest request);
   ApiReply get_take(ApiRequest request);
-  ApiReply delete_take(ApiRequest request);
   ApiReply list_frames(ApiRequest request);
   ApiReply read_frames(ApiRequest request);
-  ApiReply erase_user(ApiRequest request);
 
-  RoomEraser& room_eraser_;
   store::StoreClient& store_;
   TakeReader& reader_;
   FrameReader& frame_reader_;
-  KeptFileCleaner& cleaner_;
   Semaphore frame_reads_;
 };
 

@@ -7,7 +7,7 @@ namespace {
 
 bool is_same_version(const store::TakeVersion& left, const store::TakeVersion& right) {
   return left.revision == right.revision && left.manifest_id == right.manifest_id &&
-         left.erased_member_count == right.erased_member_count &&
+         left.erased_member_ids == right.erased_member_ids &&
          store::includes_annotations(left.annotations, right.annotations) &&
          store::includes_annotations(right.annotations, left.annotations);
 }

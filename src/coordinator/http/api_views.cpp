@@ -119,6 +119,7 @@ api::Take make_open_take_view(const pb::TakeDescription& description) {
   take.set_take_id(format_take_id({description.room_id(), description.number()}));
   take.set_state(get_open_take_state(description));
   *take.mutable_description() = description;
+  take.mutable_description()->clear_origin();
   protocol::clamp_segments_to_song(*take.mutable_description());
   return take;
 }

@@ -16,7 +16,7 @@ Future<Result<RoomEraser::UserRooms>> RoomEraser::find_user_rooms(std::string us
   for (const auto& [room_id, room] : index_.get_rooms()) {
     if (!room.may_have_user_id(user_id)) continue;
     if (protocol::is_user_active(room.parse_record(), user_id)) {
-      rooms.is_active = true;
+      rooms.active_room_ids.push_back(room_id);
     } else {
       rooms.former_room_ids.push_back(room_id);
     }
@@ -26,18 +26,19 @@ Future<Result<RoomEraser::UserRooms>> RoomEraser::find_user_rooms(std::string us
   co_return std::move(rooms);
 }
 
-Future<Result<bool>> RoomEraser::erase_user(std::string user_id, std::vector<RoomId> room_ids) {
+Future<Result<std::vector<RoomId>>> RoomEraser::erase_user(std::string user_id,
+                                                           std::vector<RoomId> room_ids) {
   std::vector<Future<bool>> erasures;
   erasures.reserve(room_ids.size());
   for (const RoomId room_id : room_ids) erasures.push_back(erase_from_room(room_id, user_id));
-  bool is_complete = true;
-  for (Future<bool>& erasure : erasures) {
-    const bool is_erased = co_await erasure;
-    is_complete &= is_erased;
+  std::vector<RoomId> unerased_ids;
+  for (size_t index = 0; index < erasures.size(); ++index) {
+    const bool is_erased = co_await erasures[index];
+    if (!is_erased) unerased_ids.push_back(room_ids[index]);
   }
   const Status status = co_await feed_.erase_user(user_id);
   if (!status) co_return Error{ErrorCode::kUnknownOutcome, status.error().message};
-  co_return is_complete;
+  co_return unerased_ids;
 }
 
 Future<bool> RoomEraser::erase_from_room(RoomId room_id, std::string user_id) {

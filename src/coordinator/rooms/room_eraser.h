@@ -12,7 +12,7 @@ class RoomEraser {
   struct UserRooms {
     /// Those where the user has no seat and is in no open take.
     std::vector<RoomId> former_room_ids;
-    bool is_active = false;
+    std::vector<RoomId> active_room_ids;
   };
 
   RoomEraser(Environment environment, const RoomIndex& index, EventFeed& feed, RoomRouter& router)
@@ -20,8 +20,8 @@ class RoomEraser {
 
   /// Changes nothing. Fails with kUnavailable unless the index is current.
   Future<Result<UserRooms>> find_user_rooms(std::string user_id);
-  /// Resolves with false if a record still holds the id. Fails only with kUnknownOutcome.
-  Future<Result<bool>> erase_user(std::string user_id, std::vector<RoomId> room_ids);
+  /// Returns the rooms whose record still holds the id. Fails only with kUnknownOutcome.
+  Future<Result<std::vector<RoomId>>> erase_user(std::string user_id, std::vector<RoomId> room_ids);
 
  private:
   Future<bool> erase_from_room(RoomId room_id, std::string user_id);

@@ -63,6 +63,7 @@ void open_take(pb::RoomRecord& record, const pb::RoomEvent& event) {
   take.set_room_id(record.state().room_id());
   take.set_number(event.sequence());
   *take.mutable_song() = record.state().song();
+  if (record.has_origin()) *take.mutable_origin() = record.origin();
   take.set_started_unix_ms(record.clock_origin_unix_ms() +
                            get_tick_start(event.segment().start_tick()).time_since_epoch() / 1ms);
   for (const pb::Member& member : record.state().members()) {

@@ -14,6 +14,7 @@ namespace cuckoo::platform {
 namespace {
 
 constexpr Duration kLingerTimeout = 2s;
+constexpr Duration kMaxDrainPollInterval = 500ms;
 constexpr size_t kMaxReadBytes = 16 << 10;
 
 /// The part of a server that its connections keep alive.
@@ -32,6 +33,29 @@ http::Response make_refusal(int status, std::string_view code, std::string_view 
           .body = fmt::format(R"({{"error":{{"code":"{}","message":"{}"}}}})", code, message)};
 }
 
+/// A streamed body that the client may not have received yet, and whose access can end.
+struct GuardedBody {
+  Stream& stream;
+  /// The server has written the last part.
+  bool is_written = false;
+};
+
+/// `weak_body` expires with the connection, or at its next request.
+Detached check_body_access(std::weak_ptr<GuardedBody> weak_body,
+                           decltype(http::Response::await_access_check) await_access_check) {
+  const auto is_received = [weak_body] {
+    const std::shared_ptr<GuardedBody> body = weak_body.lock();
+    return !body || (body->is_written && body->stream.get_send_queue_bytes() == 0);
+  };
+  while (true) {
+    const Status status = co_await await_access_check(is_received);
+    if (is_received()) co_return;
+    if (status) continue;
+    weak_body.lock()->stream.abort_connection();
+    co_return;
+  }
+}
+
 class HttpConnection {
  public:
   HttpConnection(HttpServerState& server, platform::Stream& stream)
@@ -41,6 +65,7 @@ class HttpConnection {
   Future<bool> serve_request() {
     const Status status = co_await read_request();
     if (status.has_error(ErrorCode::kUnknownOutcome) || server_.is_stopped) co_return false;
+    guarded_body_.reset();
     if (!status) co_return co_await refuse_request(describe_bad_request(status.error()));
     const bool is_streamed = has_streamed_body();
     http::Request request{message_.method, std::move(message_.target), std::move(message_.headers)};
@@ -58,6 +83,17 @@ class HttpConnection {
     if (!message_.is_complete) co_return co_await refuse_request(std::move(response));
     const bool is_written = co_await write_response(std::move(response));
     co_return is_written&& message_.keeps_alive;
+  }
+
+  /// Waits until the client has received the last guarded body, because the kernel would send the
+  /// rest of it after close(), without any check.
+  Future<> drain_guarded_body() {
+    if (!guarded_body_) co_return Unit();
+    start_timeout();
+    for (Duration delay = 1ms; stream_.get_send_queue_bytes() != 0 && !stream_.is_closed();
+         delay = std::min(2 * delay, kMaxDrainPollInterval))
+      co_await server_.scheduler.sleep_for(delay);
+    co_return Unit();
   }
 
   /// Discards input after the response: closing with unread input would reset the connection, and
@@ -154,7 +190,14 @@ class HttpConnection {
     if (sends_body && !response.body_reader) *bytes += response.body;
     const bool is_written = co_await write_bytes(std::move(*bytes));
     if (!is_written || !sends_body || !response.body_reader) co_return is_written;
-    co_return co_await write_streamed_body(std::move(response.body_reader), is_chunked);
+    if (response.await_access_check) {
+      guarded_body_ = std::make_shared<GuardedBody>(GuardedBody{stream_});
+      check_body_access(guarded_body_, std::move(response.await_access_check));
+    }
+    const bool is_body_written =
+        co_await write_streamed_body(std::move(response.body_reader), is_chunked);
+    if (guarded_body_) guarded_body_->is_written = true;
+    co_return is_body_written;
   }
 
   Future<bool> write_streamed_body(http::BodyReader read_part, bool is_chunked) {
@@ -173,6 +216,8 @@ class HttpConnection {
   platform::Stream& stream_;
   HttpParser parser_;
   HttpParser::Message& message_ = parser_.get_message();
+  /// Of the last response, until the next request.
+  std::shared_ptr<GuardedBody> guarded_body_;
 };
 
 Detached serve_http_stream(std::shared_ptr<HttpServerState> server,
@@ -187,6 +232,7 @@ Detached serve_http_stream(std::shared_ptr<HttpServerState> server,
     co_return;
   }
   for (bool is_open = true; is_open;) is_open = co_await connection.serve_request();
+  co_await connection.drain_guarded_body();
   stream->close();
   server->connections.erase_stream(client_id, stream);
 }

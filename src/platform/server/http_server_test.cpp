@@ -87,6 +87,36 @@ TEST_P(HttpTest, ReportsTheAddressThatItListensOn) {
   EXPECT_EQ(response->body, "/address");
 }
 
+TEST_P(HttpTest, DiscardsTheUnsentBytesOfABodyWhoseAccessHasEnded) {
+  // The kernel takes the first body whole, and the server blocks in the second.
+  for (const size_t body_bytes : {size_t{1} << 20, size_t{64} << 20}) {
+    for (const char* connection : {"close", "keep-alive"}) {
+      const Promise<> check_end;
+      set_response(
+          {.body_reader = create_part_reader({std::string(body_bytes, 'x'), std::string()}),
+           .await_access_check = [&](const std::function<bool()>&) -> Future<Status> {
+             co_await loop.sleep_for(50ms);
+             check_end.resolve({});
+             co_return Error{ErrorCode::kPermissionDenied, "revoked"};
+           }});
+      const auto connector = platform::create_tcp_connector(loop);
+      const platform::StreamPointer stream = *loop.run_until_ready(
+          connector->connect(format_socket_address(options.address), nullptr, Time::max()));
+      ASSERT_TRUE(loop.run_until_ready(stream->write_all(
+          std::string("GET / HTTP/1.1\r\nHost: x\r\nConnection: ") + connection + "\r\n\r\n")));
+      loop.run_until_ready(check_end.get_future());
+      size_t received_bytes = 0;
+      while (received_bytes < body_bytes) {
+        const Result<std::string_view> part = loop.run_until_ready(stream->read_some());
+        if (!part || part->empty()) break;
+        received_bytes += part->size();
+      }
+      // The receive buffer had some of it.
+      EXPECT_LT(received_bytes, size_t{1} << 20) << connection;
+    }
+  }
+}
+
 TEST_P(HttpTest, CarriesRequestsOverOneConnection) {
   options.max_connections = 1;
   start_server();

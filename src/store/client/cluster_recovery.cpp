@@ -23,7 +23,7 @@ std::vector<std::string> list_disposable_prefixes() {
           cluster::kRoomIdPrefix,      cluster::kRoomPrefix,        cluster::kClosedRoomPrefix,
           cluster::kEventPrefix,       cluster::kWebhookPrefix,     kSealPrefix,
           kStoreReportPrefix,          kStoreSilencePrefix,         cluster::kFormerKeyPrefix,
-          cluster::kUpgradeMarkerKey};
+          cluster::kUpgradeMarkerKey,  cluster::kCdnErasurePrefix};
 }
 
 struct Offer {

@@ -25,6 +25,7 @@ std::vector<pb::Chunk> DescriptionChanges::encode_changes(const pb::TakeDescript
   }
   pb::TakeDescription timeline;
   *timeline.mutable_song() = description.song();
+  if (description.has_origin()) *timeline.mutable_origin() = description.origin();
   timeline.set_started_unix_ms(description.started_unix_ms());
   timeline.set_stop_sequence(description.stop_sequence());
   for (int index = 0; index < description.segments_size();) {

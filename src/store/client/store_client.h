@@ -8,6 +8,7 @@
 #include "base/ids.h"
 #include "cluster/environment.h"
 #include "store/client/annotations.pb.h"
+#include "store/client/remaining_copy.h"
 #include "store/client/stem_page.h"
 
 namespace cuckoo::store {
@@ -27,14 +28,8 @@ struct TakePage {
 
 struct UserErasure {
   size_t erased_take_count = 0;
-  /// The user has frames in a take that is not finished yet.
-  bool has_open_take = false;
-  /// Stores with quarantined files, which may hold the user's data.
-  std::vector<std::string> damaged_store_ids;
-  /// A store has chunks of a moved take that the archive lacks. No index lists their users.
-  bool has_late_chunks = false;
-  /// A disk that was away during an accepted loss can return with takes that no store knows.
-  bool has_unretired_loss = false;
+  /// Omits the stores' own files, which find_unpurged_stores() checks.
+  RemainingCopies remaining_copies;
 };
 
 /// Changes with everything that readers see of a finished take.
@@ -42,7 +37,8 @@ struct TakeVersion {
   uint32_t revision = 0;
   /// 0 for a take that only the archive has.
   uint64_t manifest_id = 0;
-  size_t erased_member_count = 0;
+  /// Ascending.
+  std::vector<MemberId> erased_member_ids;
   pb::TakeAnnotations annotations;
 };
 
@@ -119,7 +115,8 @@ class StoreClient {
   /// Succeeds again for a deleted take. Fails with kNotFound if the take is unknown or open.
   virtual Future<Status> delete_take(TakeId take_id) = 0;
 
-  /// Removes the user's audio, name and id from every finished take.
+  /// Removes the user's audio, name and id from every finished take, also from one that no running
+  /// store knows yet.
   virtual Future<Result<UserErasure>> erase_user(std::string user_id) = 0;
 
   /// Starts moving everything off a store; it is done at STORE_STATE_DRAINED. Declares it lost

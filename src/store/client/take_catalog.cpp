@@ -96,6 +96,24 @@ Future<Status> append_to_quorum(QuorumCaller caller, pb::AppendRequest request) 
           kMaxBlobsPerMember, kMaxUploadedBytesPerBlock >> 20, kBlockFrames)};
 }
 
+/// Returns `state` with the removals that two replicas have once they have merged it.
+Future<Result<pb::TakeState>> merge_on_quorum(QuorumCaller caller, pb::TakeState state) {
+  const pb::PlacementGroup& group = get_group(caller.get_map(), state.take().room_id());
+  pb::MergeStateRequest request;
+  *request.mutable_state() = state;
+  request.set_group_epoch(group.epoch());
+  const auto is_sufficient = [](const pb::PlacementMap& map, const auto& answers) {
+    return has_write_quorum(map, answers, [](const pb::WriteResponse&) { return true; });
+  };
+  auto round = caller.call_stores<pb::WriteResponse>(get_replicas(group), request, is_sufficient);
+  const auto answers = co_await round;
+  if (!answers) co_return answers.error();
+  for (const auto& [index, response] : *answers) {
+    if (response.has_state()) state = merge_states(state, response.state());
+  }
+  co_return state;
+}
+
 bool can_answer_listing(const pb::PlacementMap& map, const GroupSet& groups,
                         const Answers<pb::ListTakesResponse>& answers) {
   const std::set<StoreIndex> replaced_indexes = find_replaced_stores(map, answers);
@@ -122,6 +140,7 @@ TakeIdPage merge_listings(const pb::PlacementMap& map, const pb::ListTakesReques
   for (const auto& [index, response] : answers) {
     page.has_moved_takes |= response.has_moved_takes();
     page.has_unretired_loss |= response.has_unretired_loss();
+    page.has_accepted_loss |= response.has_accepted_loss();
   }
   page.registration_count = count_registrations(map, request.room_id(), answers);
   return page;
@@ -209,9 +228,17 @@ Future<Result<QuorumState>> TakeCatalog::read_state(TakeId take_id, bool awaits_
 Future<Result<QuorumState>> TakeCatalog::read_confirmed_state(TakeId take_id,
                                                               bool awaits_registrations) {
   Result<QuorumState> current = co_await read_state(take_id, awaits_registrations);
-  if (!current) co_return current;
-  const Status status = co_await confirm_state(*current);
-  if (!status) co_return status.error();
+  if (!current || is_open(current->state) || current->is_confirmed) co_return current;
+  const auto merge_state = [&](const QuorumCaller& caller) {
+    return merge_on_quorum(caller, current->state);
+  };
+  // A further round follows only a further removal, of which a take has few.
+  for (bool is_confirmed = false; !is_confirmed;) {
+    const Result<pb::TakeState> merged = co_await retry_quorum_call<pb::TakeState>(merge_state);
+    if (!merged) co_return merged.error();
+    is_confirmed = !has_new_removal(current->state, *merged);
+    current->state = *merged;
+  }
   co_return current;
 }
 

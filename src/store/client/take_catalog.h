@@ -17,6 +17,8 @@ struct TakeIdPage {
   bool has_moved_takes = false;
   /// A store that has answered knows of an accepted loss whose former disks can return.
   bool has_unretired_loss = false;
+  /// The same for any accepted loss.
+  bool has_accepted_loss = false;
   /// As in QuorumState.
   size_t registration_count = 0;
 };
@@ -53,7 +55,8 @@ class TakeCatalog {
   /// With `awaits_registrations`, this and the other reads wait until two replicas that have
   /// registered the room have answered, or all have.
   Future<Result<QuorumState>> read_state(TakeId take_id, bool awaits_registrations = false);
-  /// Calls read_state() and confirm_state().
+  /// Like read_state() and confirm_state(). The result also has the removals that a replica applies
+  /// when it gets the state, because of an erasure record.
   Future<Result<QuorumState>> read_confirmed_state(TakeId take_id,
                                                    bool awaits_registrations = false);
   /// Sends `request` with the state of `current` to its holders in turn, until one serves it.

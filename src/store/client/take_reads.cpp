@@ -9,7 +9,9 @@ namespace cuckoo::store {
 
 Result<TakeVersion> make_take_version(const pb::TakeState& state) {
   if (!is_readable(state)) return make_unreadable_take_error(state);
-  return TakeVersion{get_revision(state), state.manifest_id(), get_erased_members(state).size(),
+  return TakeVersion{get_revision(state),
+                     state.manifest_id(),
+                     {state.erased_member_ids().begin(), state.erased_member_ids().end()},
                      state.annotations()};
 }
 

@@ -8,6 +8,7 @@
 #include "protocol/capture.h"
 #include "protocol/crypto.h"
 #include "store/client/blob_format.h"
+#include "store/client/erasure_record.h"
 #include "store/client/placement_map.h"
 #include "store/client/take_annotations.h"
 
@@ -69,13 +70,53 @@ BlobRuns unite_runs(const BlobRuns& left, const BlobRuns& right) {
   return united;
 }
 
-/// A deletion outranks a move.
+/// Keeps the earlier position, so that an erasure which covers either state covers the result.
+void merge_end_positions(const pb::TakeState& left, const pb::TakeState& right,
+                         pb::TakeState& merged) {
+  const auto get_rank = [](const pb::TakeState& state) {
+    const pb::ClusterPosition& position = state.end_position();
+    return std::tuple(!state.has_end_position(), position.cluster_id(), position.incarnation(),
+                      position.revision());
+  };
+  const pb::TakeState& source = get_rank(left) <= get_rank(right) ? left : right;
+  if (source.has_end_position()) *merged.mutable_end_position() = source.end_position();
+}
+
+void merge_state_fences(const pb::TakeState& left, const pb::TakeState& right,
+                        pb::TakeState& merged) {
+  merged.clear_capture_fences();
+  merge_capture_fences(left.capture_fences(), *merged.mutable_capture_fences());
+  merge_capture_fences(right.capture_fences(), *merged.mutable_capture_fences());
+}
+
+void merge_users(const pb::TakeState& left, const pb::TakeState& right, pb::TakeState& merged) {
+  add_missing_users(left, merged);
+  add_missing_users(right, merged);
+  std::ranges::sort(*merged.mutable_users(), {}, &pb::TakeState::User::member_id);
+  merge_erasures(left, right, merged);
+}
+
+/// The archive indexes the users of its members. An erasure finds any other one through `marker`.
+void merge_unarchived_users(const pb::TakeState& left, const pb::TakeState& right,
+                            pb::TakeState& marker) {
+  std::set<MemberId> archived_ids;
+  for (const pb::TakeState* state : {&left, &right})
+    archived_ids.insert(state->archive().member_ids().begin(), state->archive().member_ids().end());
+  marker.mutable_archive()->mutable_member_ids()->Assign(archived_ids.begin(), archived_ids.end());
+  merge_users(left, right, marker);
+  for (const MemberId member_id : archived_ids) remove_member(*marker.mutable_users(), member_id);
+}
+
+/// A deletion outranks a move. Both keep the capture fences, which a former primary can still read.
 pb::TakeState merge_into_tombstone(const pb::TakeState& left, const pb::TakeState& right) {
   auto tombstone = make_take_message<pb::TakeState>(to_take_id(left.take()));
   tombstone.set_is_fenced(true);
   tombstone.set_is_deleted(true);
+  merge_state_fences(left, right, tombstone);
+  merge_erasure_records(left, right, tombstone);
   if (left.is_deleted() == is_moved(left) && right.is_deleted() == is_moved(right)) {
-    merge_erasures(left, right, tombstone);
+    merge_end_positions(left, right, tombstone);
+    merge_unarchived_users(left, right, tombstone);
     merge_state_annotations(left, right, tombstone);
     tombstone.mutable_archive()->set_is_moved(true);
     *tombstone.mutable_archive()->mutable_chunks() =
@@ -160,13 +201,9 @@ pb::TakeState merge_states(const pb::TakeState& left, const pb::TakeState& right
   merged.set_sealed_unix_ms(std::max(left.sealed_unix_ms(), right.sealed_unix_ms()));
   merged.set_fenced_seal_id(std::max(left.fenced_seal_id(), right.fenced_seal_id()));
   merge_proposals(left, right, merged);
-  merged.clear_capture_fences();
-  merge_capture_fences(left.capture_fences(), *merged.mutable_capture_fences());
-  merge_capture_fences(right.capture_fences(), *merged.mutable_capture_fences());
-  add_missing_users(left, merged);
-  add_missing_users(right, merged);
-  std::ranges::sort(*merged.mutable_users(), {}, &pb::TakeState::User::member_id);
-  merge_erasures(left, right, merged);
+  merge_end_positions(left, right, merged);
+  merge_state_fences(left, right, merged);
+  merge_users(left, right, merged);
   if (left.has_archive() || right.has_archive())
     *merged.mutable_archive() = merge_progress(left.archive(), right.archive());
   merge_state_annotations(left, right, merged);

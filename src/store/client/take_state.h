@@ -4,6 +4,7 @@
 #include <span>
 #include <string>
 #include <tuple>
+#include <vector>
 
 #include "base/ids.h"
 #include "base/time.h"
@@ -56,10 +57,14 @@ inline bool has_new_removal(const pb::TakeState& earlier_state, const pb::TakeSt
 }
 
 /// Equal for a state and a later one unless readers see a difference.
-using VisibleVersion = std::tuple<TakeId, uint64_t, int, bool, bool, std::string>;
+using VisibleVersion = std::tuple<TakeId, uint64_t, std::vector<MemberId>, bool, bool, std::string>;
 inline VisibleVersion get_visible_version(const pb::TakeState& state) {
-  return {to_take_id(state.take()), state.manifest_id(), state.erased_member_ids_size(),
-          state.is_deleted(),       is_moved(state),     state.annotations().SerializeAsString()};
+  return {to_take_id(state.take()),
+          state.manifest_id(),
+          {state.erased_member_ids().begin(), state.erased_member_ids().end()},
+          state.is_deleted(),
+          is_moved(state),
+          state.annotations().SerializeAsString()};
 }
 
 /// Returns the earliest state that is at or past both. Commutative, associative and idempotent.

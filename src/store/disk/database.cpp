@@ -67,7 +67,8 @@ rocksdb::Status Database::run_read(const ChunkStore::ReadJob& job) {
   return run_read_job(files_, job);
 }
 
-Result<bool> Database::erase_dead_extents(uint64_t free_bytes) {
+Result<bool> Database::erase_dead_extents(uint64_t free_bytes, bool is_retirement_due) {
+  is_erasure_queue_empty_ = false;
   if (compactor_.is_running()) return false;
   const Extent first = std::exchange(erasure_cursor_, {});
   std::optional<ErasurePlan> plan;
@@ -76,7 +77,9 @@ Result<bool> Database::erase_dead_extents(uint64_t free_bytes) {
   });
   if (!status.ok()) return to_error(status);
   // A scan that continued from the cursor has not seen the extents before it.
-  if (!plan) return first != Extent() ? true : queue_retired_blobs(free_bytes);
+  is_erasure_queue_empty_ = !plan && first == Extent();
+  if (is_erasure_queue_empty_) return queue_retired_blobs(is_retirement_due ? 0 : free_bytes);
+  if (!plan) return true;
   const uint64_t segment_id = plan->dead_extents[0].segment_id;
   if (plan->prefers_compaction && compactor_.try_start(segment_id, free_bytes)) {
     erasure_cursor_ = {segment_id};

@@ -25,8 +25,10 @@ class Database {
   rocksdb::Status run_read(const ChunkStore::ReadJob& job);
 
   /// Erases some of the bytes of deleted blobs. Returns false if there are none, or if a
-  /// compaction is to run first.
-  Result<bool> erase_dead_extents(uint64_t free_bytes);
+  /// compaction is to run first. With `is_retirement_due`, retired blobs have no delay.
+  Result<bool> erase_dead_extents(uint64_t free_bytes, bool is_retirement_due = false);
+  /// True if the last call of erase_dead_extents() found only retired blobs left to erase.
+  [[nodiscard]] bool is_erasure_queue_empty() const { return is_erasure_queue_empty_; }
   /// For the thread that erases. See RecordPurger::purge_records().
   rocksdb::Status purge_records(uint64_t free_bytes, std::atomic<bool>& is_canceled) {
     return index_.purge_records(free_bytes, is_canceled);
@@ -52,6 +54,7 @@ class Database {
   const JobFiles files_{index_, log_, environment_, erasure_count_};
   /// The erasure continues from this extent.
   Extent erasure_cursor_;
+  bool is_erasure_queue_empty_ = false;
 };
 
 Error to_error(const rocksdb::Status& status);

@@ -13,6 +13,7 @@
 #include "platform/files.h"
 #include "store/disk/database.h"
 #include "store/disk/job_queue.h"
+#include "store/disk/zeroing_waiters.h"
 
 namespace cuckoo::store {
 namespace {
@@ -79,6 +80,10 @@ class DiskChunkStore final : public ChunkStore {
 
   Future<Status> run_write(WriteJob job) override { return enqueue_job(writes_, std::move(job)); }
   Future<Status> run_read(ReadJob job) override { return enqueue_job(reads_, std::move(job)); }
+
+  Future<Status> await_zeroing(RetiredBlobs retired_blobs) override {
+    return enqueue_job(zeroing_calls_, retired_blobs);
+  }
 
   [[nodiscard]] DiskState get_state() const override {
     return {free_bytes_,      capacity_bytes_, reset_count_, has_quarantined_files_,
@@ -149,13 +154,19 @@ class DiskChunkStore final : public ChunkStore {
   }
 
   void reclaim_space(const std::stop_token& stop_token) {
-    for (Duration pause = kErasureInterval; sleep_unless_stopped(stop_token, pause);) {
+    ZeroingWaiters waiters;
+    for (Duration pause = kErasureInterval;;) {
+      waiters.add_entries(zeroing_calls_.pop_entries_within(stop_token, pause));
+      if (stop_token.stop_requested()) return;
       delete_quarantine_directory_if_rebuilt();
       if (is_compaction_step_pending_) continue;
       const std::shared_lock lock = lock_database_for_reading();
       const Time start_time = std::chrono::steady_clock::now();
+      std::vector<ZeroingWaiters::Entry> finished;
+      if (!failure_.ok()) finished = waiters.extract_entries();
       const Result<bool> has_erased =
-          failure_.ok() ? database_->erase_dead_extents(free_bytes_) : false;
+          failure_.ok() ? waiters.erase_dead_extents(*database_, free_bytes_, finished) : false;
+      if (!finished.empty()) resolve_entries(std::move(finished), failure_);
       if (!has_erased) {
         log_error("deleted blobs are not erased yet: {}", has_erased.error().message);
         pause = kErasureRetryDelay;
@@ -314,6 +325,7 @@ class DiskChunkStore final : public ChunkStore {
   PromiseList promises_;
   JobQueue<WriteJob> writes_;
   JobQueue<ReadJob> reads_;
+  JobQueue<RetiredBlobs> zeroing_calls_;
 
   /// Held while waiting for database_mutex_, so that readers cannot starve the write thread.
   std::mutex turnstile_;

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "base/future.h"
+#include "base/time.h"
 
 namespace cuckoo::store {
 
@@ -39,6 +40,14 @@ class JobQueue {
       entries_.pop_front();
     }
     return popped;
+  }
+
+  /// Waits up to `timeout` for entries, and returns all.
+  std::vector<Entry> pop_entries_within(const std::stop_token& stop_token, Duration timeout) {
+    std::unique_lock lock(mutex_);
+    condition_.wait_for(lock, stop_token, timeout, [&] { return !entries_.empty(); });
+    const std::deque<Entry> popped = std::exchange(entries_, {});
+    return {popped.begin(), popped.end()};
   }
 
  private:

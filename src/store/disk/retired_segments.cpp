@@ -41,6 +41,17 @@ std::optional<RetirementMark> find_due_mark(DiskReader& reader, uint64_t now_uni
   return due_mark;
 }
 
+std::set<uint64_t> list_marked_segments(DiskReader& reader) {
+  std::set<uint64_t> segment_ids;
+  reader.scan_keys(kRetirementMarkPrefix, get_prefix_end(kRetirementMarkPrefix),
+                   [&](std::string_view key, std::string_view) {
+                     key.remove_prefix(kRetirementMarkPrefix.size());
+                     segment_ids.insert(consume_big_endian<uint64_t>(key));
+                     return true;
+                   });
+  return segment_ids;
+}
+
 void queue_dead_blobs(DiskReader& reader, uint64_t segment_id, rocksdb::WriteBatch& batch) {
   std::vector<Extent> extents;
   for (auto range = find_segment_range(reader, {segment_id}); range;

@@ -47,12 +47,18 @@ void set_late_chunk_mark(DiskTransaction& transaction, TakeId take_id, bool is_m
 
 bool has_late_chunk_marks(DiskReader& reader) {
   const std::string prefix{kArchiveQueueTag, static_cast<char>(pb::ARCHIVE_QUEUE_LATE_CHUNKS)};
-  bool has_mark = false;
-  reader.scan_keys(prefix, get_prefix_end(prefix), [&](std::string_view, std::string_view) {
-    has_mark = true;
-    return false;
+  std::vector<TakeId> take_ids;
+  reader.scan_keys(prefix, get_prefix_end(prefix), [&](std::string_view key, std::string_view) {
+    take_ids.push_back(parse_entry_key(key));
+    return take_ids.size() < kArchiveQueuePageTakes;
   });
-  return has_mark;
+  // A take with a user whom the archive lacks stays in the queue. An erasure finds that user in the
+  // index and the others in the archive's, and then makes the take incomplete until it is
+  // rewritten.
+  return take_ids.size() == kArchiveQueuePageTakes ||
+         std::ranges::any_of(take_ids, [&](TakeId take_id) {
+           return read_state(reader, take_id).users().empty() || is_incomplete(reader, take_id);
+         });
 }
 
 std::vector<std::string> list_unarchived_removals(DiskReader& reader,

@@ -19,15 +19,20 @@ ChangeFeed::ChangeFeed(Replica& replica, const cluster::NodeDirectory& directory
 }
 
 Future<Status> ChangeFeed::publish_state(pb::TakeState state) {
+  co_return co_await merge_and_publish(state);
+}
+
+Future<Status> ChangeFeed::merge_and_publish(pb::TakeState& state) {
   const auto merge = [&](DiskTransaction& transaction) {
     const TakeId take_id = to_take_id(state.take());
     const pb::TakeState stored_state = read_state(transaction, take_id);
     state = apply_state(transaction, state);
-    if (has_new_removal(stored_state, state)) set_unconfirmed(transaction, take_id, true);
+    if (has_new_removal(stored_state, state) && state.erasure_records().empty())
+      set_unconfirmed(transaction, take_id, true);
   };
   const Status status = co_await replica_.run_write(merge);
   if (!status) co_return status;
-  changes_.push_back(std::move(state));
+  changes_.push_back(state);
   if (changes_.size() > kMaxRememberedChanges) {
     changes_.pop_front();
     ++first_cursor_;
@@ -73,9 +78,11 @@ int64_t ChangeFeed::get_retention_cutoff_unix_ms() const {
 Future<Result<pb::WriteResponse>> ChangeFeed::merge_state(pb::MergeStateRequest request) {
   const RoomId room_id = request.state().take().room_id();
   Status status = replica_.check_epoch(room_id, request.group_epoch());
-  if (status) status = co_await publish_state(request.state());
+  pb::TakeState merged = request.state();
+  if (status) status = co_await merge_and_publish(merged);
   if (status) status = replica_.trust.check_counted(room_id);
   pb::WriteResponse response;
+  if (has_new_removal(request.state(), merged)) *response.mutable_state() = std::move(merged);
   *response.mutable_process_numbers() = replica_.list_process_numbers(room_id);
   co_return make_response(status, std::move(response));
 }

@@ -18,6 +18,8 @@ class ChangeFeed {
   [[nodiscard]] int64_t get_retention_cutoff_unix_ms() const;
 
  private:
+  /// Like publish_state(), and replaces `state` with the result.
+  Future<Status> merge_and_publish(pb::TakeState& state);
   Future<Status> confirm_removal(TakeId take_id);
   Detached confirm_removals_periodically();
   Future<Result<pb::WriteResponse>> merge_state(pb::MergeStateRequest request);

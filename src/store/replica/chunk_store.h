@@ -82,6 +82,9 @@ struct DiskState {
   uint64_t quarantine_id = 0;
 };
 
+/// What ChunkStore::await_zeroing() does about the blobs of DiskTransaction::retire_blob().
+enum class RetiredBlobs { kIgnore, kAwait, kZeroNow };
+
 /// A store node's disk. Jobs may run on other threads, so they touch only their argument and the
 /// variables of the coroutine that awaits them. Futures resolve on the event loop, and never before
 /// the call returns. A job fails if a record that it read is corrupt.
@@ -96,6 +99,9 @@ class ChunkStore {
   virtual Future<Status> run_write(WriteJob job) = 0;
   /// `job` sees only synced writes. Write jobs can commit between two of its reads.
   virtual Future<Status> run_read(ReadJob job) = 0;
+
+  /// Succeeds once no file has the bytes of a blob that a finished job has replaced or deleted.
+  virtual Future<Status> await_zeroing(RetiredBlobs retired_blobs) = 0;
 
   /// Jobs may call this.
   [[nodiscard]] virtual DiskState get_state() const = 0;

@@ -22,6 +22,9 @@ class FenceCache final : public ChunkStore {
 
   Future<Status> run_write(WriteJob job) override;
   Future<Status> run_read(ReadJob job) override { return disk_.run_read(std::move(job)); }
+  Future<Status> await_zeroing(RetiredBlobs retired_blobs) override {
+    return disk_.await_zeroing(retired_blobs);
+  }
   [[nodiscard]] DiskState get_state() const override { return disk_.get_state(); }
   void delete_quarantined_files(uint64_t quarantine_id) override {
     disk_.delete_quarantined_files(quarantine_id);

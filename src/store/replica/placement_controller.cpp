@@ -173,13 +173,14 @@ Future<> PlacementController::update_map(PlacementSnapshot snapshot) {
   pb::PlacementMap map = snapshot.map ? *snapshot.map : pb::PlacementMap();
   advance_version(map, environment_.scheduler.get_wall_time());
   const std::string unchanged_bytes = map.SerializeAsString();
-  // `cuckoo node retire` deletes only the key.
-  for (int index = map.damaged_store_ids_size(); index-- > 0;) {
-    const std::string key = cluster::kDamagedStorePrefix + map.damaged_store_ids(index);
-    const Result<cluster::KeyValue> entry = co_await environment_.key_value_store.get(key);
-    if (!entry) co_return {};
-    if (entry->revision == 0) map.mutable_damaged_store_ids()->DeleteSubrange(index, 1);
-  }
+  // The map follows the keys: `cuckoo node retire` deletes only those, and earlier releases wrote
+  // only those.
+  const cluster::RangeRequest damaged_range{.prefix = cluster::kDamagedStorePrefix};
+  const auto damaged_stores = co_await environment_.key_value_store.get_range(damaged_range);
+  if (!damaged_stores) co_return {};
+  map.clear_damaged_store_ids();
+  for (const cluster::KeyValue& entry : damaged_stores->entries)
+    add_damaged_store(map, entry.key.substr(damaged_range.prefix.size()));
   apply_reports(map, snapshot);
   failure_detector_.update_presence(map);
   failure_detector_.synchronize_absent_stores(map, snapshot);

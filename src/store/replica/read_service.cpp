@@ -145,6 +145,7 @@ Future<Result<pb::ListTakesResponse>> ReadService::list_finished_takes(
   if (status) status = replica_.disk.check_incarnation(incarnation);
   response.set_is_room_registered(replica_.rooms.is_registered(request.room_id()));
   response.set_has_unretired_loss(replica_.losses.has_unretired_loss());
+  response.set_has_accepted_loss(!replica_.losses.get_losses().empty());
   *response.mutable_process_numbers() = replica_.list_process_numbers(groups);
   for (const pb::PlacementGroup& group : replica_.placement.get_map()->groups()) {
     if (group.epoch() <= request.map_version()) continue;

@@ -3,6 +3,7 @@
 #include "base/log.h"
 #include "cluster/feed_events.h"
 #include "cluster/keys.h"
+#include "store/client/erasure_record.h"
 #include "store/replica/proposal_service.h"
 
 namespace cuckoo::store {
@@ -178,12 +179,21 @@ Future<Result<Sealer::Decision>> Sealer::choose_manifest(TakeId take_id, SealKey
   co_return Decision{*state};
 }
 
-Future<Result<pb::TakeState>> Sealer::decide_new_manifest(const FencedTake& fenced,
-                                                          AssemblyInput input, SealKey& seal_key) {
+Future<Result<pb::TakeState>> Sealer::decide_new_manifest(FencedTake fenced, AssemblyInput input,
+                                                          SealKey& seal_key) {
   const TakeId take_id = input.take_id;
   auto assembly = assembler_.assemble_take(std::move(input));
-  const Result<SealedTake> sealed = co_await assembly;
+  Result<SealedTake> sealed = co_await assembly;
   if (!sealed) co_return sealed.error();
+  if (!is_readable(fenced.state)) {
+    pb::ClusterPosition key_position;
+    key_position.set_cluster_id(replica_.environment.etcd_guard.get_cluster_id());
+    key_position.set_incarnation(replica_.environment.etcd_guard.get_incarnation());
+    key_position.set_revision(seal_key.revision);
+    pb::TakeDescription& description = *sealed->manifest.mutable_description();
+    *fenced.state.mutable_end_position() = compute_end_position(description.origin(), key_position);
+    description.clear_origin();
+  }
   pb::TakeState::Proposal proposal;
   // Not that of `sealed`: a proposal must not outlive a rival that wins with a lower index.
   proposal.set_manifest_index(is_readable(fenced.state) ? fenced.state.manifest_index() + 1 : 0);
@@ -219,6 +229,7 @@ Future<Result<pb::TakeState>> Sealer::decide_manifest(const FencedTake& fenced,
   state.set_sealed_unix_ms(is_readable(previous) ? previous.sealed_unix_ms()
                                                  : fenced.wall_time_unix_ms);
   state.set_is_recovered(sealed.manifest.is_recovered());
+  if (previous.has_end_position()) *state.mutable_end_position() = previous.end_position();
   // No erasure reaches etcd's files, and the replicas have the users from the proposal.
   seal_key.state = state;
   add_users(sealed.manifest, previous, state);

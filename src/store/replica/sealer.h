@@ -57,7 +57,7 @@ class Sealer {
   Future<Result<pb::TakeState>> decide_manifest(const FencedTake& fenced, const SealedTake& sealed,
                                                 pb::TakeState::Proposal proposal,
                                                 SealKey& seal_key);
-  Future<Result<pb::TakeState>> decide_new_manifest(const FencedTake& fenced, AssemblyInput input,
+  Future<Result<pb::TakeState>> decide_new_manifest(FencedTake fenced, AssemblyInput input,
                                                     SealKey& seal_key);
   Future<Result<Decision>> choose_manifest(TakeId take_id, SealKey& seal_key,
                                            WriterDeclaration declaration);

@@ -7,6 +7,7 @@
 #include "store/replica/offer_service.h"
 #include "store/replica/placement_controller.h"
 #include "store/replica/proposal_service.h"
+#include "store/replica/purge_service.h"
 #include "store/replica/read_service.h"
 #include "store/replica/rebuilder.h"
 #include "store/replica/reporter.h"
@@ -95,6 +96,7 @@ class ReplicatedStoreNode final : public StoreNode {
   Repairer repairer_{replica_, copier_};
   Rebuilder rebuilder_{replica_, copier_, repairer_};
   OfferService offer_service_{replica_, repairer_};
+  PurgeService purge_service_{replica_, repairer_, fence_cache_};
   Scrubber scrubber_{replica_, repairer_, blob_service_};
   Synchronizer synchronizer_;
   ProposalService proposal_service_{replica_, copier_};

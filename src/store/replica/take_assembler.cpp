@@ -179,6 +179,8 @@ Future<Status> TakeAssembler::describe_take(Assembly& assembly, const AssemblyIn
   }
   if (!status) co_return status;
   limit_declared_ranges(description);
+  // The first seal moves it to the take's state.
+  if (input.base) description.clear_origin();
   assembly.sealed.manifest = builder.build_manifest(description);
   assembly.sealed.manifest.set_is_recovered(is_derived);
   co_return status;

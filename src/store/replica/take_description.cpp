@@ -80,6 +80,7 @@ void restore_timeline(pb::TakeDescription& description,
   int64_t started_unix_ms = 0;
   uint32_t stop_sequence = 0;
   for (const pb::TakeDescription& timeline : timelines) {
+    if (timeline.has_origin()) *description.mutable_origin() = timeline.origin();
     started_unix_ms = std::max(started_unix_ms, timeline.started_unix_ms());
     stop_sequence = std::max(stop_sequence, timeline.stop_sequence());
     for (const pb::Segment& segment : timeline.segments()) {

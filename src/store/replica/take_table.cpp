@@ -1,6 +1,8 @@
 #include "store/replica/take_table.h"
 
+#include "store/client/erasure_record.h"
 #include "store/replica/archive_queue.h"
+#include "store/replica/purge_marks.h"
 #include "store/replica/range_digests.h"
 
 namespace cuckoo::store {
@@ -20,18 +22,53 @@ std::vector<std::string> list_derived_keys(const pb::TakeState& state) {
   return keys;
 }
 
+bool can_retire_blobs(const pb::TakeState& state) {
+  return is_moved(state) && state.erased_member_ids().empty();
+}
+
 void purge_removed_users(DiskTransaction& transaction, const pb::TakeState& previous_state,
                          const pb::TakeState& state) {
   // Too few to identify a user.
   constexpr size_t kHashPrefixBytes = 2;
   for (const pb::TakeState::User& user : previous_state.users()) {
     if (has_user(state, user.member_id())) continue;
+    write_purge_mark(transaction, user.user_hash(), to_take_id(previous_state.take()),
+                     can_retire_blobs(state));
     transaction.purge_records(make_take_key(TakeIndex::kStates, to_take_id(previous_state.take())));
     for (const bool is_open_take : {false, true}) {
       transaction.purge_records(get_user_index_tag(is_open_take) +
                                 user.user_hash().substr(0, kHashPrefixBytes));
     }
   }
+}
+
+/// Returns a state that erases each member of the finished take whom an erasure record covers.
+pb::TakeState find_recorded_erasures(DiskReader& reader, const pb::TakeState& state) {
+  auto erasures = make_take_message<pb::TakeState>(to_take_id(state.take()));
+  const uint32_t group_index = get_group_index(state.take().room_id());
+  for (const pb::TakeState::User& user : state.users()) {
+    const auto record = find_state(reader, get_erasure_record_id(group_index, user.user_hash()));
+    if (record && is_covered_by_record(*record, user.user_hash(), state.end_position()))
+      erasures.add_erased_member_ids(user.member_id());
+  }
+  return erasures;
+}
+
+/// Applies a stored erasure record to the finished takes of its group.
+void apply_erasure_record(DiskTransaction& transaction, TakeId record_id) {
+  const std::string prefix = get_user_index_tag(false) + get_record_hash_prefix(record_id);
+  std::set<TakeId> take_ids;
+  transaction.scan_keys(
+      prefix, get_prefix_end(prefix), [&](std::string_view key, std::string_view) {
+        if (key.substr(1).starts_with(kAllUsersHash)) return true;
+        key.remove_prefix(key.size() - kEncodedTakeIdBytes);
+        const TakeId take_id = consume_take_id(key);
+        if (get_group_index(take_id.room_id) == get_group_index(record_id.room_id))
+          take_ids.insert(take_id);
+        return true;
+      });
+  for (const TakeId take_id : take_ids)
+    apply_state(transaction, find_recorded_erasures(transaction, read_state(transaction, take_id)));
 }
 
 pb::TakeState parse_state(std::string_view bytes) {
@@ -184,6 +221,18 @@ std::vector<std::string> list_sort_keys(DiskReader& reader, const pb::ListTakesR
   return sort_keys;
 }
 
+bool has_user_takes(DiskReader& reader, const std::string& user_hash) {
+  bool has_take = false;
+  for (const bool is_open_take : {true, false}) {
+    const std::string prefix = get_user_index_tag(is_open_take) + user_hash;
+    reader.scan_keys(prefix, get_prefix_end(prefix), [&](std::string_view, std::string_view) {
+      has_take = true;
+      return false;
+    });
+  }
+  return has_take;
+}
+
 BlobKeys list_blobs(DiskReader& reader, TakeId take_id, BlobKey first_key) {
   BlobKeys keys;
   const std::string prefix = make_take_key(TakeIndex::kBlobs, take_id);
@@ -277,10 +326,18 @@ pb::TakeState apply_state(DiskTransaction& transaction, const pb::TakeState& sta
   const auto stored =
       stored_bytes ? parse_state(*stored_bytes) : make_take_message<pb::TakeState>(take_id);
   pb::TakeState merged = merge_states(stored, state);
-  const std::string merged_bytes = merged.SerializeAsString();
+  std::string merged_bytes = merged.SerializeAsString();
   if (stored_bytes == merged_bytes) return merged;
+  if (!is_open(merged)) {
+    const pb::TakeState erasures = find_recorded_erasures(transaction, merged);
+    if (!erasures.erased_member_ids().empty()) {
+      merged = merge_states(merged, erasures);
+      merged_bytes = merged.SerializeAsString();
+    }
+  }
 
   transaction.write_record(state_key, merged_bytes);
+  if (!merged.erasure_records().empty()) apply_erasure_record(transaction, take_id);
   update_digests(transaction, stored_bytes ? &stored : nullptr, &merged);
   update_derived_keys(transaction, stored, merged);
   if ((is_moved(merged) || merged.archive().expired_unix_ms() != 0) &&
@@ -352,7 +409,7 @@ bool reconcile_blobs(DiskTransaction& transaction, const pb::TakeState& state) {
     const size_t kept_count =
         std::erase_if(keys, [&](const BlobKey& key) { return may_keep_blob(state, key); });
     set_late_chunk_mark(transaction, take_id, kept_count != 0);
-    delete_blobs(transaction, take_id, keys, is_moved(state) && state.erased_member_ids().empty());
+    delete_blobs(transaction, take_id, keys, can_retire_blobs(state));
     return true;
   }
   const std::optional<SealedTake> sealed = read_sealed_take(transaction, state);

@@ -48,6 +48,8 @@ std::vector<pb::TakeState> list_range_states(DiskReader& reader, std::string_vie
                                              TakeId start_after, size_t limit);
 /// Returns up to request.limit() + 1 sort keys.
 std::vector<std::string> list_sort_keys(DiskReader& reader, const pb::ListTakesRequest& request);
+/// True if the state of an open or finished take has the user.
+bool has_user_takes(DiskReader& reader, const std::string& user_hash);
 BlobKeys list_blobs(DiskReader& reader, TakeId take_id, BlobKey first_key = {});
 bool has_blobs(DiskReader& reader, TakeId take_id);
 
@@ -74,8 +76,9 @@ bool may_keep_blob(const pb::TakeState& state, BlobKey key);
 void update_derived_keys(DiskTransaction& transaction, const pb::TakeState& previous_state,
                          const pb::TakeState& state);
 
-/// Merges `state` into the stored one and returns the result. Keeps the indexes in step, reconciles
-/// the blobs of a finished take, and marks it incomplete if it needs repair.
+/// Merges `state` into the stored one, applies the erasure records, and returns the result. Keeps
+/// the indexes in step, reconciles the blobs of a finished take, and marks it incomplete if it
+/// needs repair.
 pb::TakeState apply_state(DiskTransaction& transaction, const pb::TakeState& state);
 
 pb::TakeState apply_fence(DiskTransaction& transaction, TakeId take_id, uint64_t seal_id,

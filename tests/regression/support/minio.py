@@ -47,6 +47,15 @@ class Minio:
                    *(["--data-binary", "@-"] if method == "PUT" else []), self.url + target]
         return subprocess.run(command, input=body, stdout=subprocess.PIPE, check=True).stdout
 
+    def find_object(self, target):
+        """Returns None if the object does not exist."""
+        try:
+            return self.send_request("GET", target)
+        except subprocess.CalledProcessError as error:
+            if b"<Code>NoSuch" not in error.stdout:
+                raise
+            return None
+
     def list_keys(self):
         listing = self.send_request("GET", "?list-type=2").decode()
         return [entry.split("</Key>")[0] for entry in listing.split("<Key>")[1:]]
