@@ -135,7 +135,9 @@ Status write_heard_file(const std::string& path, const emulation::MixRecording& 
 Result<audio::SampleSource> read_optional_audio(const std::string& path, double offset_ms,
                                                 std::string_view option_name) {
   if (path.empty()) return audio::make_sample_source({});
-  const auto cached = audio::cache_audio_file(path, std::llround(offset_ms * kSampleRate / 1000));
+  const auto cached = audio::cache_audio_file(
+      path, std::llround(offset_ms * kSampleRate / 1000),
+      option_name == "--backing" ? audio::Signal::kMusic : audio::Signal::kMix);
   if (!cached) return cached.error();
   if (!cached->timing_warning.empty()) {
     log_warning("{} may be off the beat: {}; {}-offset-ms corrects it", option_name,

@@ -16,7 +16,7 @@ Result<RoomBacking::Track> decode_audio_bytes(std::string_view bytes) {
   const std::filesystem::path path = **directory / "track";
   if (const Status status = platform::write_private_file(path, bytes); !status)
     return status.error();
-  Result<std::vector<float>> mid = audio::read_audio_file(path);
+  Result<std::vector<float>> mid = audio::read_audio_file(path, audio::Signal::kMid);
   if (!mid) return mid.error();
   Result<std::vector<float>> side = audio::read_audio_file(path, audio::Signal::kSide);
   if (!side) return side.error();

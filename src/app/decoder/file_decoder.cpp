@@ -259,11 +259,11 @@ Status decode_file(InputFile& file, MonoWriter& writer) {
 
 }  // namespace
 
-Status decode_standard_input(bool writes_side) {
+Status decode_standard_input(OutputSignal signal) {
   av_log_set_level(AV_LOG_QUIET);
   const Result<std::string_view> content = map_standard_input();
   if (!content) return content.error();
-  MonoWriter writer(writes_side);
+  MonoWriter writer(signal);
   // libavformat would decode a chain's links as one stream, with the padding between them.
   for (std::string_view bytes = skip_id3_tags(*content); !bytes.empty();) {
     InputFile file(get_first_ogg_link(bytes));

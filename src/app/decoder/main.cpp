@@ -19,8 +19,12 @@ int main(int argument_count, char** arguments) {
     return 1;
   }
 #endif
-  const bool writes_side = argument_count > 1 && std::string_view(arguments[1]) == "--side";
-  const cuckoo::Status status = cuckoo::decoder::decode_standard_input(writes_side);
+  using cuckoo::decoder::OutputSignal;
+  const std::string_view flag = argument_count > 1 ? arguments[1] : "";
+  OutputSignal signal = OutputSignal::kMix;
+  if (flag == "--mid") signal = OutputSignal::kMid;
+  if (flag == "--side") signal = OutputSignal::kSide;
+  const cuckoo::Status status = cuckoo::decoder::decode_standard_input(signal);
   if (!status) fmt::print(stderr, "{}", status.error().message);
   return status && std::fflush(stdout) == 0 ? 0 : 1;
 }

@@ -27,21 +27,24 @@ int create_converter(LibavPointer<SwrContext, swr_free>& converter, int channel_
 
 Status MonoWriter::write_frame(const AVFrame& frame) {
   return write_planes({frame.format, frame.sample_rate, frame.ch_layout.nb_channels},
-                      const_cast<const uint8_t**>(frame.extended_data), frame.nb_samples);
+                      frame.ch_layout, const_cast<const uint8_t**>(frame.extended_data),
+                      frame.nb_samples);
 }
 
 Status MonoWriter::write_interleaved(std::span<const float> samples, int sample_rate,
                                      int channel_count) {
   const auto* plane = reinterpret_cast<const uint8_t*>(samples.data());
-  return write_planes({AV_SAMPLE_FMT_FLT, sample_rate, channel_count}, &plane,
+  return write_planes({AV_SAMPLE_FMT_FLT, sample_rate, channel_count},
+                      {.order = AV_CHANNEL_ORDER_UNSPEC, .nb_channels = channel_count}, &plane,
                       static_cast<int>(samples.size()) / channel_count);
 }
 
-Status MonoWriter::write_planes(const InputFormat& format, const uint8_t** planes,
-                                int sample_count) {
+Status MonoWriter::write_planes(const InputFormat& format, const AVChannelLayout& layout,
+                                const uint8_t** planes, int sample_count) {
   if (!resampler_ || format != format_) {
     if (Status status = flush_samples(); !status) return status;
     if (Status status = open_resampler(format); !status) return status;
+    downmix_.emplace(layout);
   }
   input_count_ += sample_count;
   planes_.resize(size_t{1} * sample_count * format.channel_count);
@@ -52,17 +55,12 @@ Status MonoWriter::write_planes(const InputFormat& format, const uint8_t** plane
   const int code =
       swr_convert(format_converter_.get(), float_planes.data(), sample_count, planes, sample_count);
   if (code < 0) return make_libav_error("its samples cannot be converted", code);
-  const auto* mono = reinterpret_cast<const uint8_t*>(reduce_channels().data());
+  const std::span<const float> samples =
+      signal_ == OutputSignal::kMix
+          ? channel_mixer_->mix_channels(planes_)
+          : downmix_->mix_channels(planes_, signal_ == OutputSignal::kSide);
+  const auto* mono = reinterpret_cast<const uint8_t*>(samples.data());
   return convert_samples(&mono, sample_count);
-}
-
-std::span<const float> MonoWriter::reduce_channels() {
-  if (!writes_side_) return channel_mixer_->mix_channels(planes_);
-  side_.assign(planes_.size() / format_.channel_count, 0);
-  if (format_.channel_count != 2) return side_;
-  std::copy_n(planes_.begin(), side_.size(), side_.begin());
-  std::ranges::transform(side_, channel_mixer_->mix_channels(planes_), side_.begin(), std::minus());
-  return side_;
 }
 
 Status MonoWriter::write_silence(double duration_s) {

@@ -6,17 +6,19 @@
 
 #include "app/decoder/channel_mixer.h"
 #include "app/decoder/libav.h"
+#include "app/decoder/stereo_downmix.h"
 #include "base/frame.h"
 
 namespace cuckoo::decoder {
+
+/// See audio::Signal.
+enum class OutputSignal { kMix, kMid, kSide };
 
 /// Writes decoded frames to standard output as 48 kHz mono floats. The format may change between
 /// frames.
 class MonoWriter {
  public:
-  /// With `writes_side`, it writes the left channel minus the mix, or silence unless there are two
-  /// channels.
-  explicit MonoWriter(bool writes_side) : writes_side_(writes_side) {}
+  explicit MonoWriter(OutputSignal signal) : signal_(signal) {}
 
   /// Call before the first frame.
   void skip_leading_samples(int64_t sample_count) { remaining_skip_count_ = sample_count; }
@@ -43,20 +45,19 @@ class MonoWriter {
   };
 
   Status open_resampler(const InputFormat& format);
-  Status write_planes(const InputFormat& format, const uint8_t** planes, int sample_count);
-  /// Mixes `planes_`, or takes their side.
-  std::span<const float> reduce_channels();
+  Status write_planes(const InputFormat& format, const AVChannelLayout& layout,
+                      const uint8_t** planes, int sample_count);
   Status convert_samples(const uint8_t** planes, int sample_count,
                          int64_t max_output_count = INT_MAX);
   Status write_samples(std::span<const float> samples);
 
-  bool writes_side_;
-  std::vector<float> side_;
+  OutputSignal signal_;
   InputFormat format_;
   /// To planar floats.
   LibavPointer<SwrContext, swr_free> format_converter_;
   std::vector<float> planes_;
   std::optional<ChannelMixer> channel_mixer_;
+  std::optional<StereoDownmix> downmix_;
   LibavPointer<SwrContext, swr_free> resampler_;
   std::vector<float> converted_;
   /// Since the resampler was opened.

@@ -96,9 +96,9 @@ class DecoderProcess final : public AudioReader {
     posix_spawn_file_actions_adddup2(&actions, messages_.get(), STDERR_FILENO);
     posix_spawn_file_actions_addclosefrom_np(&actions, STDERR_FILENO + 1);
     std::string program = platform::get_program_path().parent_path() / "cuckoo-decode";
-    std::string side_flag = "--side";
+    std::string flag = signal_ == Signal::kSide ? "--side" : "--mid";
     const std::array<char*, 3> arguments = {
-        program.data(), signal_ == Signal::kSide ? side_flag.data() : nullptr, nullptr};
+        program.data(), signal_ == Signal::kMix ? nullptr : flag.data(), nullptr};
     std::array<char*, 1> environment = {nullptr};
     const int error_number = posix_spawn(&pid_, program.c_str(), &actions, nullptr,
                                          arguments.data(), environment.data());
@@ -148,10 +148,32 @@ Result<std::string> read_blocks(
                          fmt::format("it is longer than the limit of {} s", kMaxFileSeconds));
 }
 
+/// Decides once for the whole file, because the channels of wide stereo cancel at times.
+Signal choose_music_signal(const std::filesystem::path& path) {
+  // That is a correlation of -0.9.
+  constexpr double kMinSideToMidRatio = 19;
+  // A pipe cannot be read twice.
+  if (std::error_code error; !is_regular_file(path, error)) return Signal::kMix;
+  const auto measure_energy = [&](Signal signal) {
+    double energy = 0;
+    // The caller's own read reports a failure.
+    std::ignore = read_blocks(path, signal, [&](std::span<const float> block) {
+      for (const float sample : block) energy += double{sample} * sample;
+      return Status();
+    });
+    return energy;
+  };
+  const double side_energy = measure_energy(Signal::kSide);
+  const bool is_inverted =
+      side_energy > 0 && side_energy > kMinSideToMidRatio * measure_energy(Signal::kMid);
+  return is_inverted ? Signal::kSide : Signal::kMid;
+}
+
 }  // namespace
 
 Result<std::unique_ptr<AudioReader>> open_audio_file(const std::filesystem::path& path,
                                                      const std::string& name, Signal signal) {
+  if (signal == Signal::kMusic) signal = choose_music_signal(path);
   auto reader = std::make_unique<DecoderProcess>(name.empty() ? path.native() : name, signal);
   if (const Status status = reader->start_decoding(path); !status) return status.error();
   return {std::move(reader)};
@@ -167,7 +189,8 @@ Result<std::vector<float>> read_audio_file(const std::filesystem::path& path, Si
   return samples;
 }
 
-Result<CachedAudio> cache_audio_file(const std::filesystem::path& path, int64_t offset_samples) {
+Result<CachedAudio> cache_audio_file(const std::filesystem::path& path, int64_t offset_samples,
+                                     Signal signal) {
   const auto make_error = [&] {
     return platform::make_errno_error(
         fmt::format("decode {} into a file in TMPDIR", path.native()));
@@ -177,7 +200,7 @@ Result<CachedAudio> cache_audio_file(const std::filesystem::path& path, int64_t 
   const auto cache = std::make_shared<FileDescriptor>(mkostemp(cache_path.data(), O_CLOEXEC));
   if (!*cache || unlink(cache_path.c_str()) != 0) return make_error();
   const Result<std::string> warning =
-      read_blocks(path, Signal::kMix, [&](std::span<const float> block) -> Status {
+      read_blocks(path, signal, [&](std::span<const float> block) -> Status {
         for (auto bytes = std::as_bytes(block); !bytes.empty();) {
           const ssize_t count = write(cache->get(), bytes.data(), bytes.size());
           if (count < 0) return make_error();

@@ -22,9 +22,18 @@ class AudioReader {
   [[nodiscard]] virtual std::string get_timing_warning() const = 0;
 };
 
-/// Of a stereo file, the left channel is the mix plus the side, and the right one the mix minus the
-/// side. The side of any other file is silent. Both have the same length and timing.
-enum class Signal { kMix, kSide };
+/// All have the same length and timing.
+enum class Signal {
+  /// For a voice: the mean of the channels, of which an inverted copy is inverted again while it
+  /// lasts.
+  kMix,
+  /// Of the file's stereo downmix, whose left channel is mid plus side, and right one mid minus
+  /// side.
+  kMid,
+  kSide,
+  /// For music in mono: kMid, or kSide if the two channels cancel each other over the whole file.
+  kMusic,
+};
 
 /// Errors call the file `name`, or by its path if that is empty.
 Result<std::unique_ptr<AudioReader>> open_audio_file(const std::filesystem::path& path,
@@ -42,7 +51,8 @@ struct CachedAudio {
 
 /// Like read_audio_file, but keeps the samples in an unnamed temporary file instead of memory.
 /// A positive `offset_samples` delays the audio.
-Result<CachedAudio> cache_audio_file(const std::filesystem::path& path, int64_t offset_samples = 0);
+Result<CachedAudio> cache_audio_file(const std::filesystem::path& path, int64_t offset_samples = 0,
+                                     Signal signal = Signal::kMix);
 
 /// Writes 48 kHz mono 16-bit WAV, clipping at full scale.
 Status write_wav_file(const std::filesystem::path& path, int64_t sample_count,

@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <cmath>
+
 #include "audio/file/audio_file.h"
 #include "base/frame.h"
 #include "coordinator/export/flac_writer.h"
@@ -32,10 +34,10 @@ Result<std::vector<float>> read_stereo_block(audio::AudioReader& mix_reader,
   return block;
 }
 
-}  // namespace
-
-Result<BackingTrack> convert_backing_track(const std::string& path) {
-  const auto mix_reader = audio::open_audio_file(path, "in the body");
+/// Sets the FLAC bytes, the length and the warning. `peak` gets the largest magnitude before
+/// `gain`.
+Result<BackingTrack> encode_track(const std::string& path, float gain, float& peak) {
+  const auto mix_reader = audio::open_audio_file(path, "in the body", audio::Signal::kMid);
   if (!mix_reader) return mix_reader.error();
   const auto side_reader = audio::open_audio_file(path, "in the body", audio::Signal::kSide);
   if (!side_reader) return side_reader.error();
@@ -44,13 +46,17 @@ Result<BackingTrack> convert_backing_track(const std::string& path) {
   FlacWriter writer(*file, /*channel_count=*/2);
   BackingTrack track;
   while (true) {
-    const Result<std::vector<float>> block = read_stereo_block(**mix_reader, **side_reader);
+    Result<std::vector<float>> block = read_stereo_block(**mix_reader, **side_reader);
     if (!block) return block.error();
     if (block->empty()) break;
     track.sample_count += std::ssize(*block) / 2;
     if (track.sample_count > kMaxTrackMinutes * 60 * kSampleRate) {
       return Error{ErrorCode::kInvalidArgument,
                    fmt::format("the track is longer than {} minutes", kMaxTrackMinutes)};
+    }
+    for (float& sample : *block) {
+      peak = std::max(peak, std::abs(sample));
+      sample *= gain;
     }
     if (const Status status = writer.write_samples(*block); !status) return status.error();
   }
@@ -59,12 +65,26 @@ Result<BackingTrack> convert_backing_track(const std::string& path) {
   Result<std::string> bytes = (*file)->read_range(0, (*file)->get_size());
   if (!bytes) return bytes.error();
   track.flac_bytes = std::move(*bytes);
+  track.timing_warning = (*mix_reader)->get_timing_warning();
+  return track;
+}
+
+}  // namespace
+
+Result<BackingTrack> convert_backing_track(const std::string& path) {
+  // Less than that above full scale is rounding.
+  constexpr float kMaxUnscaledPeak = 1.0001F;
+  float peak = 0;
+  Result<BackingTrack> encoded = encode_track(path, 1, peak);
+  // A lossy codec, resampling and a downmix all raise the peaks of loud music.
+  if (encoded && peak > kMaxUnscaledPeak) encoded = encode_track(path, 1 / peak, peak);
+  if (!encoded) return encoded;
+  BackingTrack track = std::move(*encoded);
   track.sha256 = format_sha256(track.flac_bytes);
   Result<std::string> source = platform::read_file(path, std::numeric_limits<uint32_t>::max());
   if (!source) return source.error();
   track.source_bytes = std::move(*source);
   track.source_sha256 = format_sha256(track.source_bytes);
-  track.timing_warning = (*mix_reader)->get_timing_warning();
   return track;
 }
 

@@ -20,7 +20,7 @@ struct BackingTrack {
   std::string timing_warning;
 };
 
-/// Decodes an audio file so that the average of its channels is what a native client plays. Blocks.
+/// Decodes an audio file to stereo, and lowers all of it if it would clip. Blocks.
 Result<BackingTrack> convert_backing_track(const std::string& path);
 
 }  // namespace cuckoo::exporting

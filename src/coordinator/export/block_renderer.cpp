@@ -79,7 +79,8 @@ Result<BlockRenderer> BlockRenderer::create(Take take, std::optional<MemberId> m
     if (!gain) return gain.error();
     const auto offset_samples = convert_offset("backing_offset_ms", options.backing_offset_ms);
     if (!offset_samples) return offset_samples.error();
-    auto reader = audio::open_audio_file(options.backing_path, options.backing_name);
+    auto reader =
+        audio::open_audio_file(options.backing_path, options.backing_name, audio::Signal::kMusic);
     if (!reader) return reader.error();
     renderer.backing_ = {*gain, *offset_samples};
     renderer.report_timing_warning_ = options.report_timing_warning;
