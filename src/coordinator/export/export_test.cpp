@@ -248,8 +248,7 @@ TEST_F(ExportTest, ASilentPassDoesNotReplaceASungOne) {
   }
 }
 
-// A whisper and a beatboxer have no pitch either.
-TEST_F(ExportTest, SoundWithoutPitchReplacesTheEarlierPass) {
+TEST_F(ExportTest, ACoughDoesNotReplaceTheEarlierPass) {
   record_duet(300);
   const uint32_t second_pass = add_segment(0, 300);
   record_tone(1, second_pass, 0, 300, kRoomNoise);
@@ -260,9 +259,7 @@ TEST_F(ExportTest, SoundWithoutPitchReplacesTheEarlierPass) {
   for (const auto& packet : audio::encode_stream(cough, {}))
     frames[{1, second_pass, frame_index++}] = as_string_view(packet);
   run_export();
-  const Samples stem = read_samples("ann.wav");
-  EXPECT_GT(compute_snr_db(stem, 1, 135, kLowTone), kAlignedSnrDb);
-  EXPECT_LT(compute_snr_db(stem, 150, 165, kLowTone), 0);
+  EXPECT_GT(compute_snr_db(read_samples("ann.wav"), 1, 300, kLowTone), kAlignedSnrDb);
 }
 
 TEST_F(ExportTest, ALaterPassReplacesOnlyThePhrasesThatWereSungAgain) {

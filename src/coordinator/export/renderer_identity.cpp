@@ -25,7 +25,7 @@ protocol::Key compute_arithmetic_digest() {
 
 std::string get_renderer_identity() {
   // Raise it with any change to the rendered bytes.
-  constexpr int kRendererVersion = 4;
+  constexpr int kRendererVersion = 5;
   static const protocol::Key digest = compute_arithmetic_digest();
   return fmt::format("{} {} {} {} {:02x}", kRendererVersion, opus_get_version_string(),
                      sf_version_string(), FLAC__VENDOR_STRING, fmt::join(digest, ""));

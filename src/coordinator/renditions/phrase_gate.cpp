@@ -4,7 +4,8 @@
 
 #include <algorithm>
 #include <cmath>
-#include <numeric>
+
+#include "coordinator/export/pitch.h"
 
 namespace cuckoo::renditions {
 namespace {
@@ -17,33 +18,6 @@ constexpr int kReleaseFrames = 8;
 static_assert(kLeadFrames + kAttackFrames < kGateLookaheadFrames &&
               kHoldFrames + kReleaseFrames + 2 < kGateHistoryFrames);
 
-/// Looks for a period of 2.7 to 16 ms, which can be a multiple of a high note's, in two frames.
-bool has_pitch(std::span<const float, 2 * kFrameSamples> samples) {
-  constexpr int kDecimation = 8;
-  constexpr int kPatternSize = 144;
-  constexpr int kPeriodCount = 80;
-  constexpr float kMinCorrelation = 0.55F;
-  // Leaves about 100 Hz to 2 kHz. Hiss would hide a voice, and rumble looks periodic.
-  constexpr float kHighPassPole = 0.7F;
-  std::array<float, samples.size() / kDecimation> band;
-  float mean = 0;
-  for (size_t index = 0; index < band.size(); ++index) {
-    const auto group = samples.subspan(index * kDecimation, kDecimation);
-    const float sum = std::accumulate(group.begin(), group.end(), 0.0F);
-    mean = sum + (index == 0 ? 0 : kHighPassPole * (mean - sum));
-    band[index] = sum - mean;
-  }
-  const auto pattern = std::span(band).last(kPatternSize);
-  std::array<float, kPeriodCount> correlations;
-  celt::cross_correlate(pattern, band.data(), correlations);
-  const float pattern_energy = celt::sum_squares(pattern);
-  for (int start = 0; start < kPeriodCount; ++start) {
-    const float energy = celt::sum_squares(std::span(band).subspan(start, kPatternSize));
-    if (correlations[start] > kMinCorrelation * std::sqrt(energy * pattern_energy)) return true;
-  }
-  return false;
-}
-
 }  // namespace
 
 std::vector<bool> find_phrase_frames(std::span<const float> samples, PhraseThresholds thresholds) {
@@ -52,8 +26,8 @@ std::vector<bool> find_phrase_frames(std::span<const float> samples, PhraseThres
   for (size_t index = 1; index < are_in_phrase.size(); ++index) {
     const auto frames = samples.subspan((index - 1) * kFrameSamples).first<2 * kFrameSamples>();
     const float power = celt::sum_squares(frames.last<kFrameSamples>()) / kFrameSamples;
-    const bool is_sung =
-        power > thresholds.loud_power || (power > thresholds.pitched_power && has_pitch(frames));
+    const bool is_sung = power > thresholds.loud_power ||
+                         (power > thresholds.pitched_power && exporting::has_pitch(frames));
     are_in_phrase[index] = is_sung && was_sung;
     was_sung = is_sung;
   }
