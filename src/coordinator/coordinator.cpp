@@ -186,9 +186,13 @@ class CoordinatorService final : public Coordinator {
   }
 
   Future<http::Response> dispatch_request(http::Request request) {
-    request.target = remove_tracking_parameters(request.target);
-    const auto asset =
-        web::find_asset(std::string_view(request.target).substr(0, request.target.find('?')));
+    const std::string path = request.target.substr(0, request.target.find('?'));
+    const auto asset = web::find_asset(path);
+    if (has_link_token(request.target)) {
+      request.target =
+          remove_tracking_parameters(request.target, asset ? std::vector<std::string>{"take"}
+                                                           : api_router_.list_query_names(path));
+    }
     if (asset && (request.method == "GET" || request.method == "HEAD"))
       return serve_asset(*asset, request.target);
     Result<api::Target> target = api::parse_target(request.target);

@@ -79,6 +79,16 @@ Future<http::Response> ApiRouter::handle_request(http::Request request, api::Tar
   return make_ready_future(std::move(response));
 }
 
+std::vector<std::string> ApiRouter::list_query_names(std::string_view path) const {
+  std::vector<std::string> names;
+  const Result<api::Target> target = api::parse_target(path);
+  for (const Entry& entry : entries_) {
+    if (target && is_path_match(entry.segments, target->segments))
+      names.insert(names.end(), entry.route.query_names.begin(), entry.route.query_names.end());
+  }
+  return names;
+}
+
 ApiReply ApiRouter::call_handler(const Route& route, ApiRequest request) {
   const bool needs_confirmation = route.needs_index && !route.reports_staleness;
   const bool is_read = request.http.method == "GET";

@@ -27,6 +27,8 @@ class ApiRouter {
   void set_forwarder(Forwarder forwarder) { forwarder_ = std::move(forwarder); }
   void set_link_server(LinkServer server) { link_server_ = std::move(server); }
   Future<http::Response> handle_request(http::Request request, api::Target target);
+  /// Returns the query parameters that the routes of `path` accept.
+  [[nodiscard]] std::vector<std::string> list_query_names(std::string_view path) const;
   void collect_metrics(Metrics& metrics) const;
 
  private:

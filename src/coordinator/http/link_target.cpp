@@ -9,7 +9,8 @@ bool has_link_token(std::string_view target) {
   return target.starts_with("?token=") || target.find("&token=") != std::string_view::npos;
 }
 
-std::string remove_tracking_parameters(std::string_view target) {
+std::string remove_tracking_parameters(std::string_view target,
+                                       std::span<const std::string> known_names) {
   if (!has_link_token(target)) return std::string(target);
   size_t separator = target.find('?');
   std::string result(target.substr(0, separator + 1));
@@ -17,7 +18,8 @@ std::string remove_tracking_parameters(std::string_view target) {
     target.remove_prefix(separator + 1);
     separator = target.find_first_of("?&");
     const std::string_view parameter = target.substr(0, separator);
-    if (parameter.starts_with("utm_") || parameter.starts_with("fbclid=")) continue;
+    const std::string_view name = parameter.substr(0, parameter.find('='));
+    if (name != "token" && std::ranges::count(known_names, name) == 0) continue;
     if (result.back() != '?') result += '&';
     result += parameter;
   }

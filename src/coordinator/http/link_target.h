@@ -1,5 +1,6 @@
 #pragma once
 
+#include <span>
 #include <string>
 
 namespace cuckoo::coordinator {
@@ -7,8 +8,10 @@ namespace cuckoo::coordinator {
 /// True if the request target has the query parameter `token`.
 bool has_link_token(std::string_view target);
 
-/// Returns a target with a link without `fbclid` and `utm_*`. Services append those unescaped, more
-/// than once, or after a second '?', which api::parse_target() would refuse.
-std::string remove_tracking_parameters(std::string_view target);
+/// Returns a target with a link without the parameters other than `token` and `known_names`.
+/// Services append theirs unescaped, more than once, or after a second '?', which
+/// api::parse_target() would refuse.
+std::string remove_tracking_parameters(std::string_view target,
+                                       std::span<const std::string> known_names);
 
 }  // namespace cuckoo::coordinator

@@ -131,6 +131,13 @@ TEST_F(SharingTest, ALinkThatIsLimitedToTheMixOpensNoStem) {
     EXPECT_EQ(read_with_link(token, suffix).status, 200) << suffix;
 }
 
+TEST_F(SharingTest, ALinkIgnoresUnknownParametersThatAreMalformedOrRepeated) {
+  const std::string token = create_link().token();
+  for (const char* suffix : {"&gclid=a&gclid=b", "&title=caf%E9", "&discount=100%", "&%=1"})
+    EXPECT_EQ(read_with_link(token + suffix).status, 200) << suffix;
+  EXPECT_EQ(read_with_link(token + "&revision=1&revision=1").status, 400);
+}
+
 TEST_F(SharingTest, ARequestNeverJoinsAReadThatBeganBeforeIt) {
   const std::string token = create_link().token();
   ASSERT_EQ(read_with_link(token).status, 200);
@@ -225,7 +232,8 @@ TEST_F(SharingTest, OnlyALinksRevisionIsCacheableAndOnlyIfThatIsConfigured) {
 TEST_F(SharingTest, ThePageHasEscapedPreviewTagsUntilItsLinkIsRevoked) {
   const api::Link link = create_link();
   const auto fetch_page = [&] {
-    const std::string target = link.share_path() + "?fbclid=a&utm_source=%&utm_source=b";
+    const std::string target =
+        link.share_path() + "?fbclid=a&utm_source=%&utm_source=b&gclid=a&gclid=%E9";
     return cluster.wait_for(edge->handle_request({.target = target})).body;
   };
   EXPECT_THAT(fetch_page(), HasSubstr(R"(content="Sung by &#60;b&#62;&#34;Ana&#34;, Singer 2")"));
