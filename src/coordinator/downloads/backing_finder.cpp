@@ -7,12 +7,12 @@ BackingFinder::BackingFinder(RenderQueue& queue, objects::ObjectStore* object_st
   if (object_store != nullptr) library_.emplace(*object_store);
 }
 
-Future<Result<std::string>> BackingFinder::find_song(pb::Song song) {
-  if (!library_ || !parse_song_id(song.id())) co_return std::string();
+Future<Result<pb::SongEntry>> BackingFinder::find_song(pb::Song song) {
+  if (!library_ || !parse_song_id(song.id())) co_return pb::SongEntry();
   const Result<pb::SongEntry> entry = co_await find_entry(song.id());
-  if (!entry) co_return entry.error();
-  co_return song.track_hash().empty() || song.track_hash() == entry->track_hash() ? entry->id()
-                                                                                  : "";
+  if (!entry || song.track_hash().empty() || song.track_hash() == entry->track_hash())
+    co_return entry;
+  co_return pb::SongEntry();
 }
 
 Future<Result<pb::SongEntry>> BackingFinder::find_entry(const std::string& song_id) {
@@ -23,9 +23,12 @@ Future<Result<pb::SongEntry>> BackingFinder::find_entry(const std::string& song_
 }
 
 Future<Result<pb::SongEntry>> BackingFinder::read_entry(std::string song_id) {
-  const Result<pb::SongEntry> entry = co_await library_->get_entry(song_id);
+  Result<pb::SongEntry> entry = co_await library_->get_entry(song_id);
   if (entry.has_error(ErrorCode::kNotFound)) co_return pb::SongEntry();
   if (!entry) co_return convert_error(song_id, entry.error());
+  const Result<api::StoredSong> song = co_await library_->read_title(*entry);
+  if (!song) co_return convert_error(song_id, song.error());
+  entry->set_title(song->title());
   co_return entry;
 }
 

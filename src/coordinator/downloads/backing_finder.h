@@ -16,8 +16,8 @@ class BackingFinder {
 
   BackingFinder(RenderQueue& queue, objects::ObjectStore* object_store);
 
-  /// Returns the id of the stored song, or an empty string if there is none.
-  Future<Result<std::string>> find_song(pb::Song song);
+  /// Returns the stored song with its current title, or an empty entry if there is none.
+  Future<Result<pb::SongEntry>> find_song(pb::Song song);
   /// Only tasks of the queue may read the track.
   Future<Result<renditions::Track>> open_track(std::string song_id);
   /// Computes the index from the whole track if the stored one is unusable.

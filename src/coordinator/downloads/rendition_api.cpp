@@ -4,6 +4,7 @@
 
 #include "base/log.h"
 #include "coordinator/downloads/kept_file_keys.h"
+#include "coordinator/http/api_views.h"
 #include "coordinator/timeout.h"
 
 namespace cuckoo::coordinator {
@@ -26,6 +27,18 @@ renditions::RendererPointer make_description_renderer(api::RenditionDescription 
   return std::make_shared<renditions::ChunkFunctionRenderer>(
       exporting::FileLayout::make_uniform(0, bytes.size(), bytes.size()),
       [bytes](uint32_t) { return Result<std::string>(bytes); });
+}
+
+/// Names the file after the song and the singers, as a link shows them.
+std::string make_rendition_disposition(pb::TakeDescription description, const std::string& title,
+                                       std::string_view extension) {
+  redact_for_link(description);
+  std::string name = title.empty() ? description.song().id() : title;
+  if (name.empty()) name = "Untitled take";
+  for (const char* separator = " - "; const pb::Participant& singer : description.participants())
+    name += std::exchange(separator, ", ") + singer.name();
+  return fmt::format("inline; filename*=UTF-8''{}.{}",
+                     api::percent_encode(exporting::sanitize_name(name)), extension);
 }
 
 Future<Result<std::string>> read_whole_file(FilePointer file) {
@@ -83,10 +96,14 @@ ApiReply RenditionApi::get_audio(ApiRequest request) {
   const auto permit = server_.get_limiter().acquire_listener_permit(request.take_id);
   if (!permit) co_return permit.error();
   ApiReply reply = serve_file(&request, *format, [&](const Subject& subject, FilePointer file) {
-    return server_.send_file(request.http, std::move(file),
-                             {{"content-type", std::string(subject.format->content_type)},
-                              {"etag", fmt::format("\"{}\"", subject.id.file_hash)}},
-                             *permit, subject.guard);
+    return server_.send_file(
+        request.http, std::move(file),
+        {{"content-type", std::string(subject.format->content_type)},
+         {"content-disposition",
+          make_rendition_disposition(subject.snapshot->take.description(), subject.title,
+                                     subject.format->extension)},
+         {"etag", fmt::format("\"{}\"", subject.id.file_hash)}},
+        *permit, subject.guard);
   });
   co_return co_await reply;
 }
@@ -131,11 +148,11 @@ Future<Result<RenditionApi::Subject>> RenditionApi::find_subject(
   const Result<SnapshotPointer> snapshot = co_await reader_.get_snapshot(*request);
   if (!snapshot) co_return snapshot.error();
   const DownloadGuard guard(queue_.get_scheduler(), reader_, *request, (*snapshot)->take);
-  const Result<std::string> song_id =
+  const Result<pb::SongEntry> song =
       co_await backing_finder_.find_song((*snapshot)->take.description().song());
-  if (!song_id) co_return song_id.error();
+  if (!song) co_return song.error();
   const std::string state_hash = hash_take_state(**snapshot);
-  const std::string version = hash_file_key(state_hash + *song_id);
+  const std::string version = hash_file_key(state_hash + song->id() + song->title());
   if (request->query.contains("version") && request->get_text("version") != version) {
     co_return Error{ErrorCode::kConflict,
                     "version is not the current one: the take, its mix or its song has changed"};
@@ -144,11 +161,9 @@ Future<Result<RenditionApi::Subject>> RenditionApi::find_subject(
   if (!identity) co_return identity.error();
   const std::string file_hash = hash_file_key(
       fmt::format("{} {} {}", *identity, version, format != nullptr ? format->extension : ""));
-  co_return Subject{*snapshot,
-                    *song_id,
-                    version,
-                    format,
-                    {request->take_id, state_hash, file_hash, !song_id->empty()},
+  co_return Subject{*snapshot,     song->id(),
+                    song->title(), version,
+                    format,        {request->take_id, state_hash, file_hash, !song->id().empty()},
                     guard};
 }
 
@@ -168,9 +183,29 @@ Future<Result<FilePointer>> RenditionApi::open_file(Subject subject) {
     auto lookup = limit_duration(queue_.get_scheduler(), kept_files_->open_file(subject.id),
                                  kKeptLookupTimeout, {ErrorCode::kUnavailable});
     Result<FileSource> source = co_await lookup;
-    if (source) co_return server_.get_cache().create_file(std::move(*source));
+    if (source) {
+      source->fetch_chunk = [this, subject, kept = *source](uint32_t chunk) {
+        const std::vector<uint64_t>& ends = kept.layout.chunk_ends;
+        const uint64_t start = chunk == 0 ? 0 : ends[chunk - 1];
+        return fetch_or_render(subject, kept.fetch_chunk(chunk), {start, ends[chunk] - start});
+      };
+      co_return server_.get_cache().create_file(std::move(*source));
+    }
   }
   co_return co_await start_rendering(subject);
+}
+
+Future<Result<std::string>> RenditionApi::fetch_or_render(Subject subject,
+                                                          Future<Result<std::string>> fetch,
+                                                          objects::ObjectRange range) {
+  Result<std::string> bytes = co_await fetch;
+  if (bytes) co_return std::move(bytes);
+  auto pending_file = server_.get_cache().get_or_open(
+      subject.id.file_hash + " rendered", is_never_abandoned,
+      [&](const AbandonmentCheck&) { return start_rendering(subject); });
+  const Result<FilePointer> file = co_await pending_file;
+  if (!file) co_return file.error();
+  co_return co_await (*file)->read_range(range.offset, range.length, RenderQueue::kUrgentRank + 1);
 }
 
 Future<Result<FilePointer>> RenditionApi::start_rendering(Subject subject) {
@@ -183,10 +218,17 @@ Future<Result<FilePointer>> RenditionApi::start_rendering(Subject subject) {
                            [&](const AbandonmentCheck&) { return plan_rendition(subject); });
   const Result<RenditionPointer> rendition = co_await pending_plan;
   if (!rendition) co_return rendition.error();
+  const std::shared_ptr<renditions::DeferredPlan> middle_plan = (*rendition)->middle_plan;
+  if (subject.format == nullptr && middle_plan) {
+    const Status status = co_await compute_middle_plan(subject.id.take_id, *rendition);
+    if (!status) co_return status.error();
+  }
   const Result<renditions::RendererPointer> renderer =
       subject.format != nullptr
           ? renditions::open_rendition_file(*rendition, *subject.format)
-          : make_description_renderer((*rendition)->description, subject.version);
+          : make_description_renderer(
+                middle_plan ? middle_plan->get_description() : (*rendition)->description,
+                subject.version);
   if (!renderer) co_return renderer.error();
   FileSource source{(*renderer)->get_layout(), *renderer};
   if (subject.format != nullptr) {
@@ -215,6 +257,7 @@ Future<Result<RenditionApi::RenditionPointer>> RenditionApi::plan_rendition(Subj
                       subject.snapshot->mix, std::move(backing)));
   Result<renditions::Rendition> rendition = co_await pending_rendition;
   if (!rendition) co_return rendition.error();
+  rendition->title = subject.title;
   co_return std::make_shared<const renditions::Rendition>(std::move(*rendition));
 }
 
@@ -225,8 +268,13 @@ Future<Status> RenditionApi::prepare_chunk(TakeId take_id, const RenditionPointe
   const int64_t sample_count = rendition->plan.sample_count;
   const int64_t first = sample_count * chunk / chunk_count - kMarginSamples;
   const int64_t end = sample_count * (chunk + 1) / std::max(chunk_count - 1, 1U) + kMarginSamples;
-  if (!rendition->needs_middle_plan(first, end - first) || rendition->middle_plan->is_ready())
-    return make_ready_future(Status());
+  if (!rendition->needs_middle_plan(first, end - first)) return make_ready_future(Status());
+  return compute_middle_plan(take_id, rendition);
+}
+
+Future<Status> RenditionApi::compute_middle_plan(TakeId take_id,
+                                                 const RenditionPointer& rendition) {
+  if (rendition->middle_plan->is_ready()) return make_ready_future(Status());
   const auto compute_plan = [rendition] {
     const Result<renditions::MixPlan> plan = rendition->middle_plan->get_plan();
     return plan ? Status() : plan.error();

@@ -22,8 +22,9 @@ class RenditionApi {
   /// One file of the rendition of one state of a take.
   struct Subject {
     SnapshotPointer snapshot;
-    /// Empty without a backing.
+    /// Both are empty without a backing.
     std::string song_id;
+    std::string title;
     std::string version;
     /// Null for the description.
     const renditions::FileFormat* format = nullptr;
@@ -42,11 +43,15 @@ class RenditionApi {
                                        const renditions::FileFormat* format);
   Future<Result<std::string>> get_identity();
   Future<Result<FilePointer>> open_file(Subject subject);
+  /// A kept part can be removed or damaged during a download. A rendering has the same bytes.
+  Future<Result<std::string>> fetch_or_render(Subject subject, Future<Result<std::string>> fetch,
+                                              objects::ObjectRange range);
   Future<Result<FilePointer>> start_rendering(Subject subject);
   Future<Result<RenditionPointer>> plan_rendition(Subject subject);
   /// Computes the middle plan as one long task if `chunk` needs it, so that no other worker waits.
   Future<Status> prepare_chunk(TakeId take_id, const RenditionPointer& rendition,
                                uint32_t chunk_count, uint32_t chunk);
+  Future<Status> compute_middle_plan(TakeId take_id, const RenditionPointer& rendition);
   Detached finish_and_keep(KeptFileId id, FilePointer file, DownloadLimiter::Permit permit);
 
   TakeReader& reader_;

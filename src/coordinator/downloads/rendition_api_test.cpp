@@ -143,6 +143,7 @@ class ThreadedRenditionApiTest : public testing::Test {
     const std::string track = *file->read_range(0, SIZE_MAX);
     api::StoredSong song;
     song.set_id(std::string(kSongId));
+    song.set_title("A/B");
     song.set_track_hash(objects::hash_content(track));
     song.set_track_bytes(track.size());
     bucket_.objects[fmt::format("songs/v1/entries/{}", kSongId)] = song.SerializeAsString();
@@ -201,6 +202,10 @@ TEST_F(ThreadedLongRenditionApiTest, AColdFlacAnswersARangeWithAnEndBeforeItIsRe
   EXPECT_TRUE(part.body == whole.substr(100, 65'436));
 }
 
+TEST_F(ThreadedLongRenditionApiTest, TheDescriptionIsServedFromTheScanOfAllFrames) {
+  EXPECT_EQ(get_description().duration_ms(), 420'000);
+}
+
 TEST_F(ThreadedRenditionApiTest, ARangeThatEndsAfterAColdFlacGetsItsSize) {
   http::Response response = get(0, "/rendition?format=flac", "10-99999999");
   const size_t size = 10 + response.body.size();
@@ -249,15 +254,22 @@ TEST_F(ThreadedRenditionApiTest, ADamagedKeptFileIsNeverServedAndIsReplaced) {
       bucket_.objects, [](const auto& object) { return object.first.ends_with(".0"); });
   const std::string part_key = part->first;
   part->second[300'000] ^= 1;
-  const http::Response cut = get(1, "/rendition?format=wav");
-  EXPECT_EQ(cut.status, 0);
-  EXPECT_TRUE(expected.starts_with(cut.body));
   EXPECT_TRUE(get(1, "/rendition?format=wav").body == expected);
   run_until([&] { return count_keys(".entry") == 1 && bucket_.objects[part_key] == expected; });
 
   cluster_.run_for(2min);
   bucket_.objects.erase(part_key);
   EXPECT_TRUE(get(0, "/rendition?format=wav").body == expected);
+}
+
+TEST_F(ThreadedRenditionApiTest, ADownloadOutlastsTheRemovalOfItsKeptFileByAnEdit) {
+  const std::string expected = render_and_keep().body;
+  const http::Response response = wait_for(start_request(1, "GET", "/rendition?format=wav"));
+  ASSERT_EQ(wait_for(send_request(0, "PUT", "/saved-mix", "", R"({"fade_in_ms": 900})")).status,
+            200);
+  render_and_keep();
+  ASSERT_EQ(count_keys(".entry"), 1);
+  EXPECT_TRUE(wait_for(read_body(make_ready_future(response))).body == expected);
 }
 
 TEST_F(ThreadedRenditionApiTest, AFileOfKnownSizeIsServedWithoutTemporarySpace) {
@@ -466,6 +478,10 @@ TEST_F(ThreadedRenditionApiTest, ASongOfAnEarlierReleaseIsIndexedAtItsFirstUse) 
   EXPECT_TRUE(after.has_backing());
   EXPECT_NE(after.version(), before.version());
   EXPECT_EQ(count_keys("songs/v1/indexes/"), 1);
+  http::Response file = get(0, "/rendition?format=opus");
+  EXPECT_THAT(file.headers["content-disposition"],
+              testing::MatchesRegex(".*''A_B%20-%20.*\\.opus"));
+  EXPECT_NE(file.body.find("TITLE=A/B"), std::string::npos);
 
   bucket_.faults.is_down = true;
   EXPECT_EQ(get(1, "/rendition").status, 503) << "it must not leave out the backing";

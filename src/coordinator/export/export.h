@@ -125,6 +125,8 @@ Result<std::map<MemberId, std::vector<float>>> compute_peaks(const Take& take, s
 /// macOS and Windows, and otherwise a sanitized name. They differ from each other and from "mix",
 /// ignoring case. They are valid UTF-8, without quotes or control characters.
 std::map<MemberId, std::string> assign_stem_names(const pb::TakeDescription& description);
+/// Returns such a name. `name` is valid UTF-8, as protobuf guarantees for a parsed string field.
+std::string sanitize_name(std::string_view name);
 
 struct ExportOptions {
   AudioFormat stem_format = AudioFormat::kWav;

@@ -38,7 +38,8 @@ std::set<std::string> list_device_names() {
   return names;
 }
 
-/// `name` is valid UTF-8, as protobuf guarantees for a parsed string field.
+}  // namespace
+
 std::string sanitize_name(std::string_view name) {
   std::string sanitized;
   while (!name.empty() && sanitized.size() < kMaxStemNameBytes) {
@@ -56,8 +57,6 @@ std::string sanitize_name(std::string_view name) {
     sanitized[dot_index] = '_';
   return sanitized;
 }
-
-}  // namespace
 
 std::map<MemberId, std::string> assign_stem_names(const pb::TakeDescription& description) {
   std::set<std::string> used_names = list_device_names();

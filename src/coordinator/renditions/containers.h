@@ -7,19 +7,26 @@
 
 // Each function returns a renderer of a signal's first `sample_count` samples as one kind of file.
 // Except in FLAC, every chunk of about 5 s has a size that is known in advance and is encoded by
-// itself, so any byte range can be served at once.
+// itself, so any byte range can be served at once. A compressed file has `title` as a tag, unless
+// that is empty.
 
 namespace cuckoo::renditions {
 
 using RendererPointer = std::shared_ptr<exporting::FileRenderer>;
 
-RendererPointer create_m4a_renderer(StereoReader read_samples, int64_t sample_count);
-RendererPointer create_mp3_renderer(StereoReader read_samples, int64_t sample_count);
-RendererPointer create_opus_renderer(StereoReader read_samples, int64_t sample_count);
-RendererPointer create_flac_renderer(StereoReader read_samples, int64_t sample_count);
-RendererPointer create_wav_renderer(StereoReader read_samples, int64_t sample_count);
+RendererPointer create_m4a_renderer(StereoReader read_samples, int64_t sample_count,
+                                    const std::string& title);
+RendererPointer create_mp3_renderer(StereoReader read_samples, int64_t sample_count,
+                                    const std::string& title);
+RendererPointer create_opus_renderer(StereoReader read_samples, int64_t sample_count,
+                                     const std::string& title);
+RendererPointer create_flac_renderer(StereoReader read_samples, int64_t sample_count,
+                                     const std::string& title);
+RendererPointer create_wav_renderer(StereoReader read_samples, int64_t sample_count,
+                                    const std::string& title);
 /// Each frame's largest magnitude, as a 16-bit sample.
-RendererPointer create_peaks_renderer(StereoReader read_samples, int64_t sample_count);
+RendererPointer create_peaks_renderer(StereoReader read_samples, int64_t sample_count,
+                                      const std::string& title);
 
 /// Renders each chunk with a function that is thread-safe.
 class ChunkFunctionRenderer final : public exporting::FileRenderer {

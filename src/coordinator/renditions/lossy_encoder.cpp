@@ -15,8 +15,13 @@ constexpr int kContextFrames = 4;
 /// -1.3 dBTP. The margin is for other decoders and meters.
 constexpr float kMaxDecodedPeak = 0.86F;
 constexpr float kMaxPeakRatio = 1.5F;
-/// -5 dBFS. The largest rise in journal/renditions.md is 2.4 dB.
-constexpr float kMaxUncheckedPeak = 0.56F;
+/// -5 dBFS.
+constexpr float kMaxJointPeak = 0.56F;
+/// A lower peak is not measured.
+constexpr float kMinJointPeak = 0.1F;
+/// The coding error at a joint is taken to be at most this multiple of that of a trial encoding.
+/// See journal/bugs/bug-WRONG-236-true-peak-of-lossy-formats.md.
+constexpr float kJointErrorRatio = 1.5F;
 constexpr int kMaxEncodingCount = 16;
 
 Result<std::vector<std::string>> encode_aac(const Stereo& samples, int bitrate, int) {
@@ -99,20 +104,36 @@ bool lower_overshoots(const Stereo& decoded, int delay_samples, Stereo& samples)
   return has_overshoot;
 }
 
-/// No encoder can decode the frame in which two chunks overlap. Both lower it alike instead.
-void lower_joint(const LossyCodec& codec, int64_t packet_index, Stereo& samples) {
-  const int64_t first = packet_index * codec.frame_samples - codec.delay_samples;
-  const float peak = find_stereo_true_peak(samples, first, codec.frame_samples, kMaxUncheckedPeak);
-  apply_dip(first, codec.frame_samples, kMaxUncheckedPeak / peak, samples);
+/// No encoder can decode the frame in which two chunks overlap. Both lower it by this gain instead,
+/// which depends only on the samples that both have.
+Result<float> compute_joint_gain(const LossyCodec& codec, int64_t packet_index,
+                                 const Stereo& samples) {
+  const int64_t start = (packet_index - kContextFrames) * codec.frame_samples;
+  Stereo trial(int64_t{2} * kContextFrames * codec.frame_samples);
+  std::copy_n(&samples.left[start], trial.left.size(), trial.left.begin());
+  std::copy_n(&samples.right[start], trial.right.size(), trial.right.begin());
+  const auto packets = codec.encode_frames(trial, codec.bitrate, kContextFrames);
+  if (!packets) return packets.error();
+  const Result<Stereo> decoded = codec.decode_packets(*packets);
+  if (!decoded) return decoded.error();
+  const int64_t first = kContextFrames * codec.frame_samples - codec.delay_samples;
+  float error = 0;
+  for (int64_t index = first - codec.frame_samples;
+       index < first + int64_t{2} * codec.frame_samples; ++index) {
+    error =
+        std::max({error, std::abs(decoded->left[index + codec.delay_samples] - trial.left[index]),
+                  std::abs(decoded->right[index + codec.delay_samples] - trial.right[index])});
+  }
+  const float peak = find_stereo_true_peak(trial, first, codec.frame_samples, kMinJointPeak);
+  return std::min(
+      {1.0F, kMaxJointPeak / peak, kMaxDecodedPeak / (peak + kJointErrorRatio * error)});
 }
 
 /// Coding noise raises peaks by an amount that only decoding shows.
 Result<std::vector<std::string>> encode_under_limit(const LossyCodec& codec, Stereo samples) {
   for (int attempt = 0; attempt < kMaxEncodingCount; ++attempt) {
     auto packets = codec.encode_frames(samples, codec.bitrate, kContextFrames);
-    if (!packets || std::max(exporting::find_peak(samples.left),
-                             exporting::find_peak(samples.right)) < kMaxUncheckedPeak)
-      return packets;
+    if (!packets) return packets;
     const Result<Stereo> decoded = codec.decode_packets(*packets);
     if (!decoded) return decoded.error();
     if (!lower_overshoots(*decoded, codec.delay_samples, samples)) return packets;
@@ -134,8 +155,13 @@ Result<std::vector<std::string>> encode_packets(const LossyCodec& codec,
   Result<Stereo> samples = read_samples((first - kContextFrames) * codec.frame_samples,
                                         (count + 2 * kContextFrames) * codec.frame_samples);
   if (!samples) return samples.error();
-  for (const int64_t offset : {int64_t{0}, count})
-    lower_joint(codec, kContextFrames + offset, *samples);
+  const Stereo unchanged = *samples;
+  for (const int64_t packet_index : {int64_t{kContextFrames}, kContextFrames + count}) {
+    const Result<float> gain = compute_joint_gain(codec, packet_index, unchanged);
+    if (!gain) return gain.error();
+    apply_dip(packet_index * codec.frame_samples - codec.delay_samples, codec.frame_samples, *gain,
+              *samples);
+  }
   auto packets = encode_under_limit(codec, std::move(*samples));
   if (!packets) return packets;
   packets->erase(packets->begin(), packets->begin() + kContextFrames);

@@ -52,14 +52,25 @@ std::string make_sample_table() {
                   make_box("stsz", encode_u32({0, 0, 0})) + make_box("stco", encode_u32({0, 0})));
 }
 
-/// Only mehd has a duration, because players add the fragments to those of the other boxes.
-std::string make_movie_box(int64_t sample_count) {
+std::string make_title_box(const std::string& title) {
+  constexpr int kUtf8Type = 1;
+  if (title.empty()) return "";
+  const std::string handler =
+      make_box("hdlr", encode_u32({0, 0}) + "mdirappl" + encode_u32({0, 0}) + '\0');
+  const std::string item =
+      make_box("\251nam", make_box("data", encode_u32({kUtf8Type, 0}) + title));
+  return make_box("udta", make_box("meta", encode_u32({0}) + handler + make_box("ilst", item)));
+}
+
+/// The track's boxes have no duration, because players add the fragments to it. Tag editors then
+/// read that of mvhd.
+std::string make_movie_box(int64_t sample_count, const std::string& title) {
   constexpr int kFixedOne = 0x10000;
   constexpr int kFullVolume = 0x0100;
   constexpr int kEnabledInMovie = 3;
   constexpr int kUndeterminedLanguage = 0x55C4;
   const std::string matrix = encode_u32({kFixedOne, 0, 0, 0, kFixedOne, 0, 0, 0, 0x40000000});
-  const std::string movie_header = encode_u32({0, 0, 0, kSampleRate, 0, kFixedOne}) +
+  const std::string movie_header = encode_u32({0, 0, 0, kSampleRate, sample_count, kFixedOne}) +
                                    encode_u16({kFullVolume, 0, 0, 0, 0, 0}) + matrix +
                                    encode_u32({0, 0, 0, 0, 0, 0, kTrackId + 1});
   const std::string track_header = encode_u32({kEnabledInMovie, 0, 0, kTrackId, 0, 0, 0, 0}) +
@@ -80,7 +91,7 @@ std::string make_movie_box(int64_t sample_count) {
                   make_box("mvhd", movie_header) +
                       make_box("trak", make_box("tkhd", track_header) + make_box("edts", edits) +
                                            make_box("mdia", media)) +
-                      make_box("mvex", extends));
+                      make_box("mvex", extends) + make_title_box(title));
 }
 
 /// Everything of a fragment before its packets.
@@ -128,7 +139,8 @@ Result<std::string> render_fragment(const StereoReader& read_samples, uint32_t f
 
 }  // namespace
 
-RendererPointer create_m4a_renderer(StereoReader read_samples, int64_t sample_count) {
+RendererPointer create_m4a_renderer(StereoReader read_samples, int64_t sample_count,
+                                    const std::string& title) {
   constexpr int64_t kStartsWithAccessPoint = 0x90000000;
   const auto count_packets = [total = kAacCodec.get_packet_count(sample_count) -
                                       kDelayPackets](int64_t fragment) {
@@ -146,7 +158,7 @@ RendererPointer create_m4a_renderer(StereoReader read_samples, int64_t sample_co
   }
   const std::string header =
       make_box("ftyp", "M4A " + encode_u32({0}) + "M4A isomiso6mp41") +
-      make_movie_box(sample_count) +
+      make_movie_box(sample_count, title) +
       make_box("sidx",
                encode_u32({0, kTrackId, kSampleRate, 0, 0, layout.chunk_count}) + references);
   for (uint64_t& end : layout.chunk_ends) end += header.size();

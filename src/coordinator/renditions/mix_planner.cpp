@@ -230,9 +230,9 @@ uint32_t get_backing_frame_count(const std::optional<Track>& backing) {
 }
 
 /// Plans the mix of `description` again, with the singers' automatic gains from all of its frames.
-Result<MixPlan> plan_middle(const exporting::Take& take, const api::Mix& saved_mix,
-                            const std::optional<Track>& backing,
-                            api::RenditionDescription description) {
+Result<ExactPlan> plan_middle(const exporting::Take& take, const api::Mix& saved_mix,
+                              const std::optional<Track>& backing,
+                              api::RenditionDescription description) {
   api::Mix& mix = *description.mutable_mix();
   const Result<TakeScan> scan =
       scan_whole_range(take, {mix.trim_start_ms() / kFrameMs, mix.trim_end_ms() / kFrameMs},
@@ -247,7 +247,7 @@ Result<MixPlan> plan_middle(const exporting::Take& take, const api::Mix& saved_m
   MixPlan plan = make_plan(description, *scan);
   const Status status = normalize_loudness(take, *scan, backing, kMiddleExcerptCount, plan);
   if (!status) return status.error();
-  return plan;
+  return ExactPlan{std::move(plan), std::move(description)};
 }
 
 }  // namespace
@@ -281,6 +281,8 @@ Result<Rendition> plan_rendition(exporting::Take take, const api::Mix& saved_mix
     rendition.middle_plan = std::make_shared<DeferredPlan>(
         std::bind_front(plan_middle, take, saved_mix, backing, description));
   }
+  rendition.has_saved_gain = saved_mix.has_backing_gain_db() ||
+                             std::ranges::any_of(saved_mix.singers(), &api::SingerMix::has_gain_db);
   rendition.sources = {.backing = std::move(backing), .thread_count = take.thread_count};
   rendition.sources.read_packets = std::bind_front(exporting::read_stem_packets, std::move(take));
   return rendition;

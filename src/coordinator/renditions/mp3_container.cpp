@@ -34,19 +34,33 @@ std::string make_info_frame(int64_t sample_count) {
   return frame;
 }
 
+/// ID3v2.4, whose sizes have 7 bits a byte.
+std::string make_title_tag(const std::string& title) {
+  constexpr int kUtf8Encoding = 3;
+  if (title.empty()) return "";
+  const auto encode_size = [](int64_t size) {
+    return encode_big_endian(1, {0, 0, size >> 7, size & 127});
+  };
+  const std::string frame = "TIT2" + encode_size(1 + std::ssize(title)) +
+                            encode_big_endian(1, {0, 0, kUtf8Encoding}) + title;
+  return "ID3" + encode_big_endian(1, {4, 0, 0}) + encode_size(std::ssize(frame)) + frame;
+}
+
 }  // namespace
 
-RendererPointer create_mp3_renderer(StereoReader read_samples, int64_t sample_count) {
+RendererPointer create_mp3_renderer(StereoReader read_samples, int64_t sample_count,
+                                    const std::string& title) {
   const int64_t packet_count = kMp3Codec.get_packet_count(sample_count);
+  const std::string header = make_title_tag(title) + make_info_frame(sample_count);
   return std::make_shared<ChunkFunctionRenderer>(
-      exporting::FileLayout::make_uniform(kMp3PacketBytes, packet_count * kMp3PacketBytes,
+      exporting::FileLayout::make_uniform(header.size(), packet_count * kMp3PacketBytes,
                                           kMp3ChunkPackets * kMp3PacketBytes),
       [=, read_samples = std::move(read_samples)](uint32_t chunk) -> Result<std::string> {
         const int64_t first = chunk * kMp3ChunkPackets;
         const auto packets = encode_packets(kMp3Codec, read_samples, first,
                                             std::min(kMp3ChunkPackets, packet_count - first));
         if (!packets) return packets.error();
-        std::string bytes = chunk == 0 ? make_info_frame(sample_count) : "";
+        std::string bytes = chunk == 0 ? header : "";
         for (const std::string& packet : *packets) bytes += packet;
         return bytes;
       });

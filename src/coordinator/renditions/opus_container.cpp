@@ -21,10 +21,11 @@ int64_t compute_page_bytes(int64_t packet_count) {
 
 }  // namespace
 
-RendererPointer create_opus_renderer(StereoReader read_samples, int64_t sample_count) {
+RendererPointer create_opus_renderer(StereoReader read_samples, int64_t sample_count,
+                                     const std::string& title) {
   const int64_t packet_count = kOpusCodec.get_packet_count(sample_count);
-  const auto open_stream = [sample_count] {
-    return OggOpusStream(kOpusCodec.delay_samples, sample_count, "", /*channel_count=*/2);
+  const auto open_stream = [sample_count, comment = title.empty() ? "" : "TITLE=" + title] {
+    return OggOpusStream(kOpusCodec.delay_samples, sample_count, comment, /*channel_count=*/2);
   };
   return std::make_shared<ChunkFunctionRenderer>(
       exporting::FileLayout::make_uniform(open_stream().take_pages().size(),

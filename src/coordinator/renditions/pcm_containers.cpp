@@ -1,3 +1,4 @@
+#include <FLAC/metadata.h>
 #include <FLAC/stream_encoder.h>
 
 #include <cstring>
@@ -25,11 +26,18 @@ Result<Stereo> read_pcm_chunk(const StereoReader& read_samples, int64_t sample_c
 /// Never seeks back, so the header has the length but no checksum of the audio.
 class FlacRenderer final : public exporting::FileRenderer {
  public:
-  FlacRenderer(StereoReader read_samples, int64_t sample_count)
+  FlacRenderer(StereoReader read_samples, int64_t sample_count, const std::string& title)
       : read_samples_(std::move(read_samples)), sample_count_(sample_count) {
     FLAC__stream_encoder_set_compression_level(encoder_.get(), 3);
     FLAC__stream_encoder_set_sample_rate(encoder_.get(), kSampleRate);
     FLAC__stream_encoder_set_total_samples_estimate(encoder_.get(), sample_count);
+    FLAC__StreamMetadata* tags = tags_.get();
+    FLAC__StreamMetadata_VorbisComment_Entry entry{};
+    if (!title.empty() && FLAC__metadata_object_vorbiscomment_entry_from_name_value_pair(
+                              &entry, "TITLE", title.c_str()) != 0) {
+      FLAC__metadata_object_vorbiscomment_append_comment(tags, entry, /*copy=*/0);
+      FLAC__stream_encoder_set_metadata(encoder_.get(), &tags, 1);
+    }
     CUCKOO_CHECK(FLAC__stream_encoder_init_stream(encoder_.get(), write_bytes, nullptr, nullptr,
                                                   nullptr,
                                                   &bytes_) == FLAC__STREAM_ENCODER_INIT_STATUS_OK);
@@ -68,6 +76,8 @@ class FlacRenderer final : public exporting::FileRenderer {
   StereoReader read_samples_;
   int64_t sample_count_;
   std::string bytes_;
+  std::unique_ptr<FLAC__StreamMetadata, decltype(&FLAC__metadata_object_delete)> tags_{
+      FLAC__metadata_object_new(FLAC__METADATA_TYPE_VORBIS_COMMENT), FLAC__metadata_object_delete};
   /// Its defaults are two channels of 16 bits.
   std::unique_ptr<FLAC__StreamEncoder, decltype(&FLAC__stream_encoder_delete)> encoder_{
       FLAC__stream_encoder_new(), FLAC__stream_encoder_delete};
@@ -75,11 +85,13 @@ class FlacRenderer final : public exporting::FileRenderer {
 
 }  // namespace
 
-RendererPointer create_flac_renderer(StereoReader read_samples, int64_t sample_count) {
-  return std::make_shared<FlacRenderer>(std::move(read_samples), sample_count);
+RendererPointer create_flac_renderer(StereoReader read_samples, int64_t sample_count,
+                                     const std::string& title) {
+  return std::make_shared<FlacRenderer>(std::move(read_samples), sample_count, title);
 }
 
-RendererPointer create_wav_renderer(StereoReader read_samples, int64_t sample_count) {
+RendererPointer create_wav_renderer(StereoReader read_samples, int64_t sample_count,
+                                    const std::string& /*title*/) {
   const std::string header = exporting::encode_wav_header(sample_count, /*channel_count=*/2);
   return std::make_shared<ChunkFunctionRenderer>(
       FileLayout::make_uniform(header.size(), 2 * kWavBytesPerSample * sample_count,
@@ -92,7 +104,8 @@ RendererPointer create_wav_renderer(StereoReader read_samples, int64_t sample_co
       });
 }
 
-RendererPointer create_peaks_renderer(StereoReader read_samples, int64_t sample_count) {
+RendererPointer create_peaks_renderer(StereoReader read_samples, int64_t sample_count,
+                                      const std::string& /*title*/) {
   return std::make_shared<ChunkFunctionRenderer>(
       FileLayout::make_uniform(0, kWavBytesPerSample * divide_up(sample_count, kFrameSamples),
                                kWavBytesPerSample * kPcmChunkSamples / kFrameSamples),

@@ -14,18 +14,19 @@ constexpr int64_t kCrossfadeSamples = int64_t{5} * kSampleRate;
 }  // namespace
 
 Result<MixPlan> DeferredPlan::get_plan() {
-  if (is_ready_) return plan_;
+  if (is_ready_) return plan_.plan;
   const std::scoped_lock lock(mutex_);
-  if (is_ready_) return plan_;
-  Result<MixPlan> plan = compute_plan_();
-  if (!plan) return plan;
-  plan_ = *plan;
+  if (is_ready_) return plan_.plan;
+  Result<ExactPlan> plan = compute_plan_();
+  if (!plan) return plan.error();
+  plan_ = std::move(*plan);
   is_ready_ = true;
-  return plan;
+  return plan_.plan;
 }
 
 bool Rendition::needs_middle_plan(int64_t first, int64_t count) const {
-  return middle_plan && first + count > kEndSamples && first < plan.sample_count - kEndSamples;
+  return middle_plan && (has_saved_gain ||
+                         (first + count > kEndSamples && first < plan.sample_count - kEndSamples));
 }
 
 Result<Stereo> Rendition::mix_samples(int64_t first, int64_t count) const {
@@ -36,7 +37,9 @@ Result<Stereo> Rendition::mix_samples(int64_t first, int64_t count) const {
   const auto get_depth = [&](int64_t index) {
     return std::min(first + index, plan.sample_count - 1 - first - index) - kEndSamples;
   };
-  if (!samples || std::min(get_depth(0), get_depth(count - 1)) >= kCrossfadeSamples) return samples;
+  if (!samples || has_saved_gain ||
+      std::min(get_depth(0), get_depth(count - 1)) >= kCrossfadeSamples)
+    return samples;
   const Result<Stereo> end_samples = mix_range(sources, plan, first, count);
   if (!end_samples) return end_samples.error();
   // A weighted mean of two limited signals is under their limit too. std::lerp() is exact at 0 and

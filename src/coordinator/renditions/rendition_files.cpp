@@ -49,7 +49,7 @@ Result<const FileFormat*> find_audio_format(std::string_view extension) {
   return Error{ErrorCode::kInvalidArgument, "format must be m4a, mp3, opus, flac or wav"};
 }
 
-Result<RendererPointer> open_rendition_file(std::shared_ptr<const Rendition> rendition,
+Result<RendererPointer> open_rendition_file(const std::shared_ptr<const Rendition>& rendition,
                                             const FileFormat& format) {
   const int64_t sample_count = rendition->plan.sample_count;
   if (sample_count > kMaxRenditionHours * 3600 * kSampleRate) {
@@ -57,8 +57,8 @@ Result<RendererPointer> open_rendition_file(std::shared_ptr<const Rendition> ren
                  fmt::format("a rendition is at most {} hours long; save a mix with a trim",
                              kMaxRenditionHours)};
   }
-  return format.create_renderer(std::bind_front(&Rendition::mix_samples, std::move(rendition)),
-                                sample_count);
+  return format.create_renderer(std::bind_front(&Rendition::mix_samples, rendition), sample_count,
+                                rendition->title);
 }
 
 api::RenditionPeaks reduce_peaks(std::string_view file_bytes, size_t bucket_count) {
@@ -76,7 +76,7 @@ api::RenditionPeaks reduce_peaks(std::string_view file_bytes, size_t bucket_coun
 
 Result<std::string> compute_rendition_identity() {
   // Raise it with any change to the rendered bytes.
-  constexpr int kRenditionVersion = 4;
+  constexpr int kRenditionVersion = 5;
   const Result<std::string> libraries = get_libavcodec_versions();
   if (!libraries) return libraries.error();
   Result<Rendition> probe = plan_rendition(make_probe_take(), {}, std::nullopt);

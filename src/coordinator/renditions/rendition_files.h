@@ -8,7 +8,7 @@ namespace cuckoo::renditions {
 struct FileFormat {
   std::string_view extension;
   std::string_view content_type;
-  RendererPointer (*create_renderer)(StereoReader, int64_t sample_count);
+  RendererPointer (*create_renderer)(StereoReader, int64_t sample_count, const std::string& title);
 };
 
 inline constexpr FileFormat kPeaksFormat{"peaks", "", create_peaks_renderer};
@@ -17,7 +17,7 @@ inline constexpr FileFormat kPeaksFormat{"peaks", "", create_peaks_renderer};
 Result<const FileFormat*> find_audio_format(std::string_view extension);
 
 /// Fails with kInvalidArgument if the rendition is longer than six hours.
-Result<RendererPointer> open_rendition_file(std::shared_ptr<const Rendition> rendition,
+Result<RendererPointer> open_rendition_file(const std::shared_ptr<const Rendition>& rendition,
                                             const FileFormat& format);
 
 /// Returns the maximum of each of `bucket_count` equal parts of a file of kPeaksFormat.

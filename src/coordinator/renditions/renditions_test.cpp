@@ -15,6 +15,8 @@
 #include "coordinator/export/flac_writer.h"
 #include "coordinator/export/mix_settings.h"
 #include "coordinator/export/packet_decoder.h"
+#include "coordinator/export/true_peak.h"
+#include "coordinator/renditions/lossy_encoder.h"
 #include "coordinator/renditions/loudness.h"
 #include "coordinator/renditions/rendition_files.h"
 #include "protocol/api/json.h"
@@ -292,6 +294,52 @@ TEST_F(RenditionTest, CodingNoiseDoesNotRaiseLimitedDrumsAboveTheTruePeakLimit) 
     EXPECT_LT(measure_file(write_file(rendition, extension)).second, -1.1) << extension;
 }
 
+// With chunks of 6 packets, many beats fall on a joint.
+TEST(SlowLossyEncoderTest, SnareDrumsOfAnyLevelStayUnderTheTruePeakLimitAlsoAtJoints) {
+  for (const auto& [name, codec] :
+       {std::pair("aac", &kAacCodec), {"mp3", &kMp3Codec}, {"opus", &kOpusCodec}}) {
+    for (const float peak : {0.45F, 0.55F, 0.7F}) {
+      const auto read_samples = [&](int64_t first, int64_t count) -> Result<Stereo> {
+        Stereo samples(count);
+        for (int64_t index = 0; index < count; ++index) {
+          const int64_t position = first + index + 10L * kSampleRate;
+          std::minstd_rand generator(std::hash<std::string>()(std::to_string(position)));
+          const float envelope = 3 * std::exp(-static_cast<float>(position % 12'000) / 960);
+          for (float* sample : {&samples.left[index], &samples.right[index]})
+            *sample = peak / 1.5F *
+                      std::tanh(envelope * std::uniform_real_distribution(-1.0F, 1.0F)(generator));
+        }
+        return samples;
+      };
+      std::vector<std::string> packets;
+      for (const int64_t count :
+           {225, 225, 6, 6, 6, 6, 6, 6, 6, 6, 6, 6, 6, 6, 6, 6, 6, 6, 6, 6, 6, 6}) {
+        const auto chunk = encode_packets(*codec, read_samples, std::ssize(packets), count);
+        ASSERT_TRUE(chunk);
+        packets.insert(packets.end(), chunk->begin(), chunk->end());
+      }
+      const Stereo decoded = *codec->decode_packets(packets);
+      for (const Samples* channel : {&decoded.left, &decoded.right})
+        EXPECT_LT(exporting::find_true_peak(*channel, 0, std::ssize(*channel), 0.5F, 3), 0.89)
+            << name << " " << peak;
+    }
+  }
+}
+
+TEST_F(RenditionTest, ACompressedFileHasTheTitleAndAnM4aFileItsLength) {
+  add_singer(make_voice(1, -20));
+  const auto rendition = std::make_shared<Rendition>(*plan());
+  rendition->title = "Été " + std::string(200, 'a');
+  for (const char* extension : {"m4a", "mp3", "opus", "flac"})
+    EXPECT_THAT(run_ffmpeg(write_file(rendition, extension), "-f null -"),
+                HasSubstr(": " + rendition->title))
+        << extension;
+  const std::string bytes =
+      (std::ostringstream() << std::ifstream(directory / "rendition.m4a").rdbuf()).str();
+  EXPECT_EQ(bytes.substr(bytes.find("mvhd") + 16, 8),
+            encode_big_endian(4, {kSampleRate, kSampleRate}));
+}
+
 TEST_F(RenditionTest, ATakeWithoutSingersOrWithOneFrameIsAValidSilentFile) {
   for (const std::string& extension : kExtensions)
     EXPECT_LT(exporting::find_peak(decode_left_channel(write_file(plan(), extension))), 1e-4)
@@ -419,6 +467,34 @@ TEST_F(SlowUnevenRenditionTest, ReachesTheTargetLoudnessAndRaisesASingerOutsideT
   EXPECT_LT(peak_db, -1);
   const MixPlan middle_plan = *rendition->middle_plan->get_plan();
   EXPECT_GT(middle_plan.voices[1].gain / middle_plan.voices[0].gain, to_gain(14));
+}
+
+TEST_F(SlowUnevenRenditionTest, AGainAboveTheDescribedOneRaisesTheSingerByThatMuch) {
+  const auto get_balance_db = [](const std::shared_ptr<const Rendition>& rendition) {
+    const MixPlan exact = *rendition->middle_plan->get_plan();
+    return 20 * std::log10(exact.voices[1].gain / exact.voices[0].gain);
+  };
+  const auto automatic = plan();
+  const double balance_db = get_balance_db(automatic);
+  const float gain_db =
+      automatic->middle_plan->get_description().automatic_mix().singers(1).gain_db();
+  const auto edited =
+      plan(fmt::format(R"({{"singers": [{{"member_id": 2, "gain_db": {}}}]}})", gain_db + 3));
+  EXPECT_NEAR(get_balance_db(edited), balance_db + 3, 0.01);
+  EXPECT_TRUE(edited->mix_samples(0, kSampleRate)->left ==
+              mix_range(edited->sources, *edited->middle_plan->get_plan(), 0, kSampleRate)->left);
+}
+
+TEST_F(RenditionTest, ALongTakeStartsJustBeforeItsFirstNoteWhereverThatIs) {
+  for (int start_s = 50; start_s < 80; start_s += 5) {
+    take.description.clear_participants();
+    take.passes = {};
+    add_singer(make_noise(1, -70, 500), 0, 0, 600);
+    add_singer(make_noise(1, -70, 500), 0, 0, 600);
+    add_pass(1, make_voice(1, -20), 100, 500);
+    add_pass(2, make_voice(2, -30), start_s);
+    EXPECT_NEAR(plan()->description.mix().trim_start_ms(), 1000 * start_s - 500, 100);
+  }
 }
 
 TEST_F(SlowUnevenRenditionTest, TheSamplesDependOnNeitherTheRangeNorAFailedRead) {

@@ -14,6 +14,8 @@ namespace {
 /// A take is read in cells of 5 s.
 constexpr uint32_t kCellFrames = 250;
 constexpr size_t kMaxUnsampledCellCount = 72;
+/// A larger scan reads packets again instead of keeping them in memory.
+constexpr size_t kMaxKeptCellCount = 500;
 constexpr size_t kSampledCellCount = 32;
 /// At each end of the range, where the rendition is mixed by the sample's levels.
 constexpr size_t kEndCellCount = 4;
@@ -41,8 +43,8 @@ void sample_cells(std::span<const uint32_t> cells, size_t count, std::set<uint32
 
 struct CellSelection {
   std::set<uint32_t> cells;
-  /// The first frame of the first cell that has frames and is not selected.
-  std::optional<uint32_t> first_skipped_index;
+  /// The cells that have frames and are not selected, in ascending order.
+  std::vector<uint32_t> skipped_cells;
 };
 
 CellSelection select_cells(const exporting::Take& take, FrameSpan range,
@@ -79,8 +81,7 @@ CellSelection select_cells(const exporting::Take& take, FrameSpan range,
     if (std::cmp_less(std::ranges::count_if(cells, is_selected), kMinCellsPerSinger))
       sample_cells(cells, kMinCellsPerSinger, selection.cells);
   }
-  if (const auto cell = std::ranges::find_if_not(sung_cells, is_selected); cell != sung_cells.end())
-    selection.first_skipped_index = *cell * kCellFrames;
+  std::ranges::remove_copy_if(sung_cells, std::back_inserter(selection.skipped_cells), is_selected);
   return selection;
 }
 
@@ -214,6 +215,18 @@ Result<TakeScan> scan_cells(const exporting::Take& take, const std::set<uint32_t
   return scan;
 }
 
+Status find_first_note(const exporting::Take& take, TakeScan& scan) {
+  for (const auto& [member_id, stem] : scan.stems) {
+    if (stem.voice_power == 0) continue;
+    const Result<size_t> index = find_first_phrase(stem, make_phrase_test(take, scan, member_id));
+    if (!index) return index.error();
+    scan.first_note_index =
+        std::min(scan.first_note_index.value_or(UINT32_MAX),
+                 scan.hops[*index < scan.hops.size() ? *index : 0] * kHopFrames);
+  }
+  return {};
+}
+
 }  // namespace
 
 std::vector<size_t> TakeScan::list_blocks() const {
@@ -252,20 +265,23 @@ std::vector<double> compute_block_powers(std::span<const size_t> blocks,
 
 Result<TakeScan> scan_take(const exporting::Take& take, FrameSpan range,
                            uint32_t backing_frame_count) {
-  const CellSelection selection =
-      select_cells(take, range, backing_frame_count, /*allows_sample=*/true);
-  Result<TakeScan> scan = scan_cells(take, selection.cells, /*keeps_packets=*/true);
-  if (!scan) return scan;
-  scan->is_sampled = selection.first_skipped_index.has_value();
-  for (const auto& [member_id, stem] : scan->stems) {
-    if (stem.voice_power == 0) continue;
-    const Result<size_t> index = find_first_phrase(stem, make_phrase_test(take, *scan, member_id));
-    if (!index) return index.error();
-    scan->first_note_index = std::min(
-        scan->first_note_index.value_or(selection.first_skipped_index.value_or(UINT32_MAX)),
-        scan->hops[*index < scan->hops.size() ? *index : 0] * kHopFrames);
+  CellSelection selection = select_cells(take, range, backing_frame_count, /*allows_sample=*/true);
+  std::span<const uint32_t> skipped_cells = selection.skipped_cells;
+  // A skipped cell before the sample's first note can have an earlier one, of any singer.
+  for (int round = 0;; ++round) {
+    Result<TakeScan> scan =
+        scan_cells(take, selection.cells, selection.cells.size() <= kMaxKeptCellCount);
+    if (!scan) return scan;
+    if (const Status status = find_first_note(take, *scan); !status) return status.error();
+    scan->is_sampled = !skipped_cells.empty();
+    const auto end = std::ranges::upper_bound(
+        skipped_cells, scan->first_note_index.value_or(UINT32_MAX) / kCellFrames);
+    if (end == skipped_cells.begin()) return scan;
+    // The added cells change the thresholds, which can move the note on. The third scan has all.
+    const auto added_end = round == 0 ? end : skipped_cells.end();
+    selection.cells.insert(skipped_cells.begin(), added_end);
+    skipped_cells = {added_end, skipped_cells.end()};
   }
-  return scan;
 }
 
 Result<TakeScan> scan_whole_range(const exporting::Take& take, FrameSpan range,

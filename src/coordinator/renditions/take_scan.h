@@ -13,7 +13,7 @@ struct FrameSpan {
 };
 
 struct StemScan {
-  /// kHopFrames for each hop of the scan. Empty after scan_whole_range().
+  /// kHopFrames for each hop of the scan. Empty after scan_whole_range() or a long scan.
   std::vector<std::string> packets;
   /// Of one frame of each hop.
   std::vector<double> powers;
@@ -41,8 +41,8 @@ struct TakeScan {
 };
 
 /// Scans a take of up to six minutes everywhere. Of a longer one, scans `range`, or if that has
-/// over six minutes of frames, a sample of it that includes both of its ends and depends only on
-/// the arguments. The backing has `backing_frame_count` frames.
+/// over six minutes of frames, a sample of it that includes both of its ends and all that precedes
+/// its first note, and depends only on the arguments. The backing has `backing_frame_count` frames.
 Result<TakeScan> scan_take(const exporting::Take& take, FrameSpan range,
                            uint32_t backing_frame_count);
 /// Scans all of `range`, for a time in proportion to its length. Does not find the first note.

@@ -19,6 +19,8 @@ class SongLibrary {
                                            pb::TrackIndex index, uint64_t nonce);
   Future<Result<pb::SongEntry>> get_entry(std::string song_id);
   Future<Result<api::StoredSong>> get_song(std::string song_id, bool includes_lyrics = false);
+  /// Returns the song of `entry`, with its current title.
+  Future<Result<api::StoredSong>> read_title(pb::SongEntry entry);
   /// A song whose entry or title is damaged has only its id.
   Future<Result<api::SongPage>> list_songs(std::string after_id, size_t limit);
   /// After kUnknownOutcome, repeating the call deletes the remaining parts.
@@ -49,7 +51,6 @@ class SongLibrary {
                                                           std::string song_id);
   /// Returns how many deletions of the song had parts left.
   Future<Result<size_t>> finish_deletions(std::string song_id);
-  Future<Result<api::StoredSong>> read_title(pb::SongEntry entry);
   Future<Result<std::string>> read_track_object(pb::SongEntry entry,
                                                 std::optional<objects::ObjectRange> range);
 
