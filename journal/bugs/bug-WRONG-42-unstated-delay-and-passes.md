@@ -75,3 +75,21 @@ of 24.
 
 An assumed delay gets a warning, and the user can give an offset. Link figures have `is_partial` if the take's primary changed.
 A cough is sound by the documented rule, both passes stay stored, and `pass` chooses the other.
+
+## Coughs and leaking backing tracks
+
+A later review listed the cough as a wrong answer again. Pitch alone had failed because it rejects a whisper, so the rule now uses more than that, and only where the earlier pass was sung.
+
+| Sound | What tells it from a performance |
+|---|---|
+| A cough | It has no pitch, under 1.5 s of sound within 4 s, and under six onsets |
+| Steady noise | It has no pitch, under three onsets, and is 6 dB below the earlier voice |
+| A backing that leaks into both passes | It is 6 dB below the earlier pass, and over 30% of its power is in bins of 25 Hz that equal the earlier pass's within 1.5 dB |
+
+The share of 30% was chosen on synthetic signals. At 20%, over a window of 1 s, singing that was only 4 dB above the leak lost a third of its frames. At 35%, a leak 19 dB below the voice passed for 0.5 s. No real recording was tried.
+
+**Still open:** music with a pitch that leaks only into the later pass has nothing to be compared with, and counts as singing. The song's track would be such a reference, but stems are rendered without it. Expected failure: `VoiceActivityTest.ABackingThatLeaksOnlyIntoTheLaterPassDoesNotReplaceSinging`.
+
+**Cost.** A whisper of under 1.5 s no longer replaces a sung phrase. Where passes overlap, 220 frames of context are read instead of 160. The renderer's version rises, so kept files are rendered again.
+
+**Tests.** `VoiceActivityTest`. `ExportTest.SoundWithoutPitchReplacesTheEarlierPass` asserted the bug, and is now `ACoughDoesNotReplaceTheEarlierPass`; the whisper that it stood for has its own test.

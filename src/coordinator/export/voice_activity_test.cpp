@@ -10,6 +10,7 @@
 #include "audio/opus_codec.h"
 #include "audio/signal.h"
 #include "audio/synthetic_voice.h"
+#include "tests/known_issue.h"
 
 namespace cuckoo::exporting {
 namespace {
@@ -100,6 +101,10 @@ TEST_F(VoiceActivityTest, ABackingThatLeaksIntoBothPassesDoesNotReplaceSinging) 
           << level_db << " " << delay_samples;
     }
   }
+}
+
+TEST_F(VoiceActivityTest, ABackingThatLeaksOnlyIntoTheLaterPassDoesNotReplaceSinging) {
+  EXPECT_KNOWN_ISSUE("WRONG-42", EXPECT_EQ(count_replaced_frames(make_backing(-30, 0), voice), 0));
 }
 
 TEST_F(VoiceActivityTest, SofterSingingOverALeakingBackingReplacesTheEarlierPass) {
