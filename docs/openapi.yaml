@@ -1356,6 +1356,8 @@ components:
         unplayed_frame_count: {type: integer, description: "Frames after a play or seek that the device's latency kept from being sung. Any makes the participant incomplete."}
         needs_timing_verification: {type: boolean, description: "The voice may be off the beat, except in `verified_ranges`."}
         verified_ranges: {type: array, items: {$ref: "#/components/schemas/FrameRun"}}
+        missed_frame_count: {type: integer, description: "Frames that the app dropped, or that lie in a stretch of at least 1 s without a microphone. Any makes the participant incomplete."}
+        unverified_ranges: {type: array, items: {$ref: "#/components/schemas/FrameRun"}, description: "The positions around each jump of the device's timing, where the voice may be off the beat."}
     CaptureWindow:
       type: object
       description: The ticks at which one run of a member's app was allowed to sing.
@@ -1397,7 +1399,7 @@ components:
         unverified_timing_ranges:
           type: array
           items: {$ref: "#/components/schemas/FrameRun"}
-          description: The frames that may be off the beat, because a browser did not measure its latency there, or because no app has declared them.
+          description: The frames that may be off the beat, because a browser did not measure its latency there, a device's timing jumped, or no app has declared them.
         unverified_timing_from:
           type: object
           description: The first position of `unverified_timing_ranges`, if there is one.

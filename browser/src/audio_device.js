@@ -2,6 +2,7 @@
 /** @import { ClientOptions } from "./types.js" */
 
 import { CuckooError } from "./errors.js";
+import { Microphone } from "./microphone.js";
 
 export const SAMPLE_RATE_HZ = 48000;
 const DEVICE_RATES_HZ = [44100, SAMPLE_RATE_HZ];
@@ -24,16 +25,6 @@ function createContext() {
   if (DEVICE_RATES_HZ.includes(context.sampleRate)) return context;
   context.close();
   return new AudioContext({ latencyHint: "interactive", sampleRate: SAMPLE_RATE_HZ });
-}
-
-async function openMicrophone() {
-  // These would change the latency, and treat a held note as noise.
-  const audio = { echoCancellation: false, noiseSuppression: false, autoGainControl: false };
-  return navigator.mediaDevices.getUserMedia({ audio }).catch((error) => {
-    /** @type {Record<string, import("./types.js").ErrorCode>} */
-    const codes = { NotAllowedError: "permission_denied", NotFoundError: "not_found" };
-    throw new CuckooError(codes[error.name] ?? "unavailable", `no microphone: ${error.message}`);
-  });
 }
 
 /**
@@ -64,12 +55,6 @@ export class AudioDevice {
   /** @type {AudioWorkletNode | undefined} */
   node;
   #ownsContext;
-  /** @type {MediaStream | undefined} */
-  #ownStream;
-  /** @type {MediaStreamTrack & { stats?: { totalFrames: number, deliveredFrames: number } } | undefined} */
-  #track;
-  /** @type {AudioNode | undefined} */
-  #source;
   #listeners = new AbortController();
   #underrunCount = 0;
   #backingVersion = 0;
@@ -86,41 +71,24 @@ export class AudioDevice {
     this.#ownsContext = !context;
     /** @type {AudioContext & { playbackStats?: { underrunEvents: number } }} */
     this.context = context ?? createContext();
-  }
-
-  /** @param {ClientOptions["microphone"]} microphone */
-  async openInput(microphone) {
-    if (microphone === undefined) microphone = this.#ownStream = await openMicrophone();
-    if (microphone instanceof AudioNode) {
-      this.#source = microphone;
-    } else if (microphone instanceof MediaStream && microphone.getAudioTracks().length > 0) {
-      [this.#track] = microphone.getAudioTracks();
-      this.#source = this.context.createMediaStreamSource(microphone);
-    } else if (microphone !== false) {
-      throw new CuckooError("invalid_argument", "microphone has no audio track or AudioNode");
-    }
+    this.microphone = new Microphone(this.context);
   }
 
   /** @param {Session} session */
   async connectSession(session) {
     const { context } = this;
     await context.audioWorklet.addModule(new URL("./audio_worklet.js", import.meta.url));
-    const maxCallbackIntervalMs = 1000 * context.baseLatency + MAX_CALLBACK_DELAY_MS;
     const node = new AudioWorkletNode(context, "cuckoo-stage-client", {
       channelCount: 1,
       channelCountMode: "explicit",
       outputChannelCount: [2],
-      processorOptions: {
-        ...session.runtime,
-        maxCallbackIntervalMs,
-        detectsInputGaps: Boolean(this.#track),
-      },
+      processorOptions: { ...session.runtime, detectsInputGaps: Boolean(this.microphone.track) },
     });
     node.onprocessorerror = () => session.close(new CuckooError("internal", "the worklet failed"));
     const { port1, port2 } = new MessageChannel();
     node.port.postMessage({ sessionPort: port1 }, [port1]);
     session.postMessage({ type: "connectAudio", port: port2 }, [port2]);
-    this.#source?.connect(node);
+    this.microphone.connect(node);
     node.connect(context.destination);
     this.node = node;
 
@@ -131,7 +99,6 @@ export class AudioDevice {
       });
     watchEvent(navigator.mediaDevices, "devicechange");
     for (const name of ["statechange", "sinkchange"]) watchEvent(context, name);
-    for (const name of ["mute", "ended"]) watchEvent(this.#track, name);
     // Without a user's gesture this stays pending until the app resumes the context.
     context.resume().catch(() => {});
     return node;
@@ -140,21 +107,23 @@ export class AudioDevice {
   /**
    * Looks for underruns, and gives the worklet the browser's figures for the latency.
    * @param {import("./internal.js").SharedState} shared
+   * @param {number} callbackDelayMs The longest since the last call.
    */
-  updateLatency(shared) {
+  updateLatency(shared, callbackDelayMs) {
     const { context } = this;
-    const { totalFrames = 0, deliveredFrames = 0 } = this.#track?.stats ?? {};
+    const { totalFrames = 0, deliveredFrames = 0 } = this.microphone.track?.stats ?? {};
     const droppedInputCount = totalFrames - deliveredFrames;
     const count =
-      Atomics.load(shared.stallCount, 0) +
+      Atomics.load(shared.inputGapCount, 0) +
       (context.playbackStats?.underrunEvents ?? 0) +
       droppedInputCount;
-    if (count !== this.#underrunCount) this.onDisturbance("underrun");
+    const hasStalled = callbackDelayMs > 1000 * context.baseLatency + MAX_CALLBACK_DELAY_MS;
+    if (count > this.#underrunCount || hasStalled) this.onDisturbance("underrun");
     this.#underrunCount = count;
     // They fluctuate, and a change in mid-song would move the voice.
     if (Atomics.load(shared.backingPosition, 0) >= 0) return;
     /** @type {MediaTrackSettings & { latency?: number } | undefined} */
-    const settings = this.#track?.getSettings();
+    const settings = this.microphone.track?.getSettings();
     const inputMs = settings?.latency ? 1000 * settings.latency : DEFAULT_INPUT_LATENCY_MS;
     const outputMs = 1000 * context.baseLatency + readOutputLatencyMs(context);
     Atomics.store(shared.inputLatencyUs, 0, settings ? 1000 * inputMs : 0);
@@ -174,14 +143,9 @@ export class AudioDevice {
 
   close() {
     this.#listeners.abort();
-    for (const track of this.#ownStream?.getTracks() ?? []) track.stop();
+    this.microphone.close();
     this.node?.port.postMessage({ isClosed: true });
     this.node?.disconnect();
-    try {
-      if (this.node) this.#source?.disconnect(this.node);
-    } catch {
-      // The app has disconnected its own node.
-    }
     if (this.#ownsContext) this.context.close().catch(() => {});
   }
 }

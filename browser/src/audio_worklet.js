@@ -3,32 +3,26 @@
 
 /**
  * @type {{
- *   sampleRate: number,
  *   registerProcessor: (name: string, processorClass: Function) => void,
  *   AudioWorkletProcessor: new () => { port: MessagePort },
  * }}
  */
 const scope = /** @type {any} */ (globalThis);
 
-/** The session's Worker reads its clock every 50 ms, unless it is stalled. */
-const MAX_SESSION_STALL_MS = 10_000;
-
 class CuckooProcessor extends scope.AudioWorkletProcessor {
   #exports;
   #memory;
   #shared;
-  #maxCallbackIntervalMs;
   /** The backing track's left and right channel, at 48 kHz. */
   #backing = [new Float32Array(), new Float32Array()];
   /** @type {MessagePort | undefined} */
   #sessionPort;
   #samples;
-  #previousTimeMs = NaN;
   #detectsInputGaps;
   #wasInputSilent = true;
   #isClosed = false;
 
-  /** @param {{ processorOptions: Runtime & { maxCallbackIntervalMs: number, detectsInputGaps: boolean } }} nodeOptions */
+  /** @param {{ processorOptions: Runtime & { detectsInputGaps: boolean } }} nodeOptions */
   constructor({ processorOptions: { module, memory, shared, ...options } }) {
     super();
     /** @type {WebAssembly.Imports} */
@@ -48,7 +42,6 @@ class CuckooProcessor extends scope.AudioWorkletProcessor {
     // Shared memory does not move when it grows, and the audio path's objects already exist.
     this.#samples = new Float32Array(this.#memory.buffer);
     this.#shared = shared;
-    this.#maxCallbackIntervalMs = options.maxCallbackIntervalMs;
     this.#detectsInputGaps = options.detectsInputGaps;
     this.port.onmessage = ({ data }) => {
       this.#sessionPort = data.sessionPort ?? this.#sessionPort;
@@ -70,10 +63,10 @@ class CuckooProcessor extends scope.AudioWorkletProcessor {
     else samples.fill(0, inputIndex, inputIndex + left.length);
     if (this.#detectsInputGaps) this.#detectInputGap(inputIndex, left.length);
     const wakesSession = this.#exports.process_audio(
-      this.#readClock(left.length),
       Atomics.load(shared.inputLatencyUs, 0) / 1000,
       Atomics.load(shared.outputLatencyUs, 0) / 1000,
       Atomics.exchange(shared.wasMuted, 0, 0) | Atomics.load(shared.isMuted, 0),
+      Atomics.load(shared.hasMicrophone, 0),
       left.length,
     );
     const outputIndex = this.#exports.get_audio_output() / 4;
@@ -96,28 +89,8 @@ class CuckooProcessor extends scope.AudioWorkletProcessor {
     let isSilent = true;
     for (let i = 0; i < sampleCount && isSilent; i++)
       isSilent = this.#samples[inputIndex + i] === 0;
-    if (isSilent && !this.#wasInputSilent) Atomics.add(this.#shared.stallCount, 0, 1);
+    if (isSilent && !this.#wasInputSilent) Atomics.add(this.#shared.inputGapCount, 0, 1);
     this.#wasInputSilent = isSilent;
-  }
-
-  /**
-   * Returns the time on the session's clock, rounded up to Date.now()'s next millisecond.
-   * @param {number} sampleCount
-   */
-  #readClock(sampleCount) {
-    const sessionTimeMs = Number(Atomics.load(this.#shared.sessionTimeUs, 0)) / 1000;
-    let timeMs = Date.now() + 1 + Number(Atomics.load(this.#shared.clockOffsetUs, 0)) / 1000;
-    // The wall clock has stepped, and the session's Worker has yet to publish the new offset.
-    const isImplausible =
-      timeMs < sessionTimeMs - 2 || timeMs > sessionTimeMs + MAX_SESSION_STALL_MS;
-    if (isImplausible) {
-      timeMs = (this.#previousTimeMs || sessionTimeMs) + (1000 * sampleCount) / scope.sampleRate;
-    }
-    if (timeMs - this.#previousTimeMs > this.#maxCallbackIntervalMs) {
-      Atomics.add(this.#shared.stallCount, 0, 1);
-    }
-    this.#previousTimeMs = timeMs;
-    return timeMs;
   }
 
   /**

@@ -10,6 +10,8 @@ import { decodeCommand, decodeRoom, FRAME_MS } from "./room_view.js";
 const MAX_POSITION_MS = FRAME_MS * 2 ** 31;
 const MAX_OFFSET_MS = 500;
 const SILENCE_DB = -127;
+/** One window is being recorded, and one more can have ended since the last status. */
+const DISTURBED_WINDOW_COUNT = 2;
 
 /** @implements {Client} */
 export class BrowserClient {
@@ -30,6 +32,11 @@ export class BrowserClient {
   #offsetMs = 0;
   /** Where the latency in use comes from, while it is not verified. @type {Timing["reason"]} */
   #latencySource = "not_calibrated";
+  /** A measurement that ends with one of these windows can precede the last disturbance. */
+  #disturbedWindowCount = 0;
+  /** @type {string | null} */
+  #microphoneError = null;
+  #hasEnded = false;
   /** Of the last event. @type {Timing["reason"]} */
   #timingReason = "not_calibrated";
   /** @type {Promise<CuckooError | null>} */
@@ -48,6 +55,11 @@ export class BrowserClient {
     this.outputNode = outputNode;
     session.onMessage = (message) => this.#handleMessage(message);
     device.onDisturbance = (reason) => this.#recordDisturbance(reason);
+    device.microphone.onChange = () => {
+      this.#recordDisturbance("device_changed");
+      this.#updateMicrophone();
+    };
+    device.updateLatency(this.#shared, 0);
     this.#updateTiming();
   }
 
@@ -89,19 +101,21 @@ export class BrowserClient {
   }
 
   getStatus() {
+    const { link } = this.#session.status;
     return {
       room: this.#room,
-      link: this.#session.status.link,
+      link: this.#hasEnded ? { ...link, isConnected: false, transport: null } : link,
       spool: this.#session.getSpoolStatus(),
       timing: this.#getTiming(),
       leak: this.#getLeak(),
       isMuted: Atomics.load(this.#shared.isMuted, 0) !== 0,
+      microphoneError: this.#microphoneError,
     };
   }
 
   getLevels() {
     /** @type {number[]} */
-    const levels = this.#session.status.seatLevelsDb ?? [];
+    const levels = this.#hasEnded ? [] : (this.#session.status.seatLevelsDb ?? []);
     return new Map(
       [...this.#seatIndicesByUserId].map(([userId, index]) => [
         userId,
@@ -112,8 +126,8 @@ export class BrowserClient {
 
   getBackingPositionMs() {
     const position = Atomics.load(this.#shared.backingPosition, 0);
-    if (position < 0) return null;
-    const { outputLatencyMs } = this.#session.status.echo;
+    const { outputLatencyMs, isDeviceRunning } = this.#session.status.echo;
+    if (position < 0 || !isDeviceRunning || this.#hasEnded) return null;
     return Math.max(0, (1000 * position) / SAMPLE_RATE_HZ - outputLatencyMs);
   }
 
@@ -139,6 +153,7 @@ export class BrowserClient {
       throw new CuckooError("conflict", `audioContext is ${this.audioContext.state}`);
     }
     await this.#session.sendRequest({ type: "calibrate" });
+    this.#latencySource = "not_measured";
     return this.#getTiming();
   }
 
@@ -168,13 +183,14 @@ export class BrowserClient {
   }
 
   /** @param {Pick<Song, "id"> & Partial<Song>} song */
-  async setSong({ id, trackHash, durationMs = 0 }) {
-    const song = {
+  async setSong(song) {
+    const { id, trackHash, durationMs = 0 } = song ?? {};
+    const fields = {
       id: checkText("id", id),
       track_hash: trackHash ? checkText("trackHash", trackHash) : "",
       frame_count: Math.ceil(checkNumber("durationMs", durationMs, 0, MAX_POSITION_MS) / FRAME_MS),
     };
-    return this.#sendCommand({ kind: "set_song", song });
+    return this.#sendCommand({ kind: "set_song", song: fields });
   }
 
   /** @param {boolean} isReady */
@@ -215,6 +231,8 @@ export class BrowserClient {
   /** @param {Message} message */
   #handleMessage(message) {
     if (message.type === "status") {
+      this.#updateMicrophone();
+      this.#device.updateLatency(this.#shared, message.callbackDelayMs);
       this.#updateTiming();
       this.#updateLeak();
       this.#emitEvent("status", this.getStatus());
@@ -234,6 +252,7 @@ export class BrowserClient {
       this.#recordDisturbance("underrun");
       this.#emitEvent("deviceError", decodeError(message.error));
     } else if (message.type === "ended") {
+      this.#hasEnded = true;
       this.#device.close();
       this.#emitEvent("ended", this.#joinError ?? message.error);
     }
@@ -263,12 +282,23 @@ export class BrowserClient {
   /** @param {"underrun" | "device_changed"} reason */
   #recordDisturbance(reason) {
     if (this.#latencySource !== "not_calibrated") this.#latencySource = reason;
+    this.#disturbedWindowCount = this.#session.status.echo.windowCount + DISTURBED_WINDOW_COUNT;
+  }
+
+  /** Also called for each status, because an app's track.stop() raises no event. */
+  #updateMicrophone() {
+    const error = this.#device.microphone.getFailure();
+    Atomics.store(this.#shared.hasMicrophone, 0, error ? 0 : 1);
+    if (error === this.#microphoneError) return;
+    this.#microphoneError = error;
+    if (error) this.#emitEvent("deviceError", new CuckooError("unavailable", error));
   }
 
   /** @returns {Timing} */
   #getTiming() {
-    const { isVerified, inputLatencyMs, outputLatencyMs, unverifiedFromMs } =
-      this.#session.status.echo;
+    const { echo } = this.#session.status;
+    const { inputLatencyMs, outputLatencyMs, unverifiedFromMs } = echo;
+    const isVerified = echo.isVerified && !this.#hasEnded;
     const offsetMs = this.#offsetMs;
     const reason = isVerified ? null : offsetMs === 0 ? this.#latencySource : "set_by_app";
     const roundTripMs = inputLatencyMs + outputLatencyMs;
@@ -276,8 +306,11 @@ export class BrowserClient {
   }
 
   #updateTiming() {
-    this.#device.updateLatency(this.#shared);
-    if (this.#session.status.echo.isMeasuring) this.#latencySource = "not_measured";
+    const { isMeasuring, windowCount } = this.#session.status.echo;
+    if (isMeasuring && windowCount > this.#disturbedWindowCount)
+      this.#latencySource = "not_measured";
+    else if (isMeasuring && this.#latencySource === "not_calibrated")
+      this.#latencySource = "underrun";
     const timing = this.#getTiming();
     if (timing.reason === this.#timingReason) return;
     this.#timingReason = timing.reason;

@@ -5,12 +5,18 @@ import { checkSessionOptions, Session } from "./session.js";
 
 export { CuckooError };
 
+/** How long a new client waits for a closed one whose disk is still writing. */
+const CLOSING_RUN_TIMEOUT_MS = 3000;
+
 /** @type {typeof import("./types.js").createClient} */
 export async function createClient(options) {
   const sessionOptions = checkSessionOptions(options);
   const device = new AudioDevice(options);
-  const pendingSession = Session.start(sessionOptions, device.context.sampleRate);
-  const pendingInput = device.openInput(options.microphone);
+  const pendingSession = Session.start(
+    { ...sessionOptions, closingRunTimeoutMs: CLOSING_RUN_TIMEOUT_MS },
+    device.context.sampleRate,
+  );
+  const pendingInput = device.microphone.open(options.microphone);
   try {
     const [session] = await Promise.all([pendingSession, pendingInput]);
     return new BrowserClient(session, device, await device.connectSession(session));
@@ -26,7 +32,10 @@ export async function uploadSpool(options) {
   const sessionOptions = checkSessionOptions(options);
   const { timeoutMs = 30_000 } = options;
   const deadline = performance.now() + checkNumber("timeoutMs", timeoutMs, 0, Infinity);
-  const session = await Session.start(sessionOptions, SAMPLE_RATE_HZ);
+  const session = await Session.start(
+    { ...sessionOptions, closingRunTimeoutMs: timeoutMs / 2 },
+    SAMPLE_RATE_HZ,
+  );
   /** @type {CuckooError | null} */
   const failure = await new Promise((resolve) => {
     session.onMessage = ({ type, error, spool }) => {

@@ -12,16 +12,17 @@ export interface ModuleExports {
   reserve_input(byteCount: number): number;
   receive_message(jsonSize: number): void;
   receive_datagram(): void;
+  record_mute(): void;
   poll_client(): number;
   get_audio_thread_memory_start(): number;
   get_audio_thread_memory_end(): number;
   get_audio_input(): number;
   get_audio_output(): number;
   process_audio(
-    monotonicMs: number,
     inputLatencyMs: number,
     outputLatencyMs: number,
     isMuted: number,
+    hasMicrophone: number,
     sampleCount: number,
   ): number;
   get_backing_position(): number;
@@ -37,14 +38,19 @@ export interface SharedState {
   outputLatencyUs: Int32Array;
   /** In samples at 48 kHz, or -1. */
   backingPosition: Int32Array;
-  /** Gaps in the input, and pauses between two callbacks that were long enough for an underrun. */
-  stallCount: Int32Array;
-  /** The session's clock minus Date.now(), and its last reading. A worklet has only Date.now(). */
-  clockOffsetUs: BigInt64Array;
-  sessionTimeUs: BigInt64Array;
+  /** 0 while the microphone's track has ended or is muted by the system. */
+  hasMicrophone: Int32Array;
+  inputGapCount: Int32Array;
   isPageClosing: Int32Array;
   /** Set once the spool's files have everything that the closed client captured. */
   isSpoolClosed: Int32Array;
+}
+
+export interface SessionOptions {
+  coordinators: string[];
+  spoolName: string;
+  /** How long to wait for the files of a run that has ended, and that a slow disk still writes. */
+  closingRunTimeoutMs: number;
 }
 
 export interface Runtime {

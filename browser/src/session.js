@@ -1,10 +1,12 @@
-/** @import { Message, Runtime, SharedState } from "./internal.js" */
+/** @import { Message, Runtime, SessionOptions, SharedState } from "./internal.js" */
 /** @import { SpoolOptions, SpoolStatus } from "./types.js" */
 
 import { CuckooError, decodeError } from "./errors.js";
 
 /** In pages of 64 KiB, as in src/client/wasm/CMakeLists.txt. */
-const MEMORY_LIMITS = { initial: 256, maximum: 4096, shared: true };
+const MEMORY_LIMITS = { initial: 256, maximum: 16384, shared: true };
+/** For browsers that cannot reserve that much address space. It holds a third of a full spool. */
+const FALLBACK_MAXIMUM_PAGES = 4096;
 /** Browsers allow a closing page about 500 ms. */
 const PAGE_CLOSE_TIMEOUT_MS = 450;
 const CLOSE_TIMEOUT_MS = 3000;
@@ -25,19 +27,38 @@ function loadModule() {
   return compiledModule;
 }
 
+function createMemory() {
+  try {
+    return new WebAssembly.Memory(MEMORY_LIMITS);
+  } catch {
+    return new WebAssembly.Memory({ ...MEMORY_LIMITS, maximum: FALLBACK_MAXIMUM_PAGES });
+  }
+}
+
+/**
+ * In Firefox, a Worker's WebSocket waits for the main thread of its process. A SharedWorker runs in
+ * another process than a cross-origin isolated page.
+ */
+function startWebSocketWorker() {
+  if (!/\bFirefox\//.test(navigator.userAgent)) return null;
+  try {
+    return new SharedWorker(new URL("./websocket_worker.js", import.meta.url), { type: "module" });
+  } catch {
+    return null;
+  }
+}
+
 /** @returns {SharedState} */
 function createSharedState() {
   const createInt32 = () => new Int32Array(new SharedArrayBuffer(4));
-  const createInt64 = () => new BigInt64Array(new SharedArrayBuffer(8));
   return {
     isMuted: createInt32(),
     wasMuted: createInt32(),
     inputLatencyUs: createInt32(),
     outputLatencyUs: createInt32(),
     backingPosition: createInt32().fill(-1),
-    stallCount: createInt32(),
-    clockOffsetUs: createInt64(),
-    sessionTimeUs: createInt64(),
+    hasMicrophone: createInt32().fill(1),
+    inputGapCount: createInt32(),
     isPageClosing: createInt32(),
     isSpoolClosed: createInt32(),
   };
@@ -87,9 +108,15 @@ export class Session {
   status = {};
   #sessionWorker = new Worker(new URL("./session_worker.js", import.meta.url), { type: "module" });
   #spoolWorker = new Worker(new URL("./spool_worker.js", import.meta.url), { type: "module" });
+  #webSocketWorker = startWebSocketWorker();
   /** @type {Map<number, { resolve: (value: any) => void, reject: (error: Error) => void }>} */
   #pendingRequests = new Map();
   #lastRequestId = 0;
+  #workerFailure = new Promise((resolve) => {
+    for (const worker of [this.#sessionWorker, this.#spoolWorker]) {
+      worker.addEventListener("error", resolve);
+    }
+  });
   /** @type {string | null} */
   #storageError = null;
   /** @type {Promise<void> | undefined} */
@@ -100,14 +127,14 @@ export class Session {
     /** @type {Runtime} */
     this.runtime = {
       module,
-      memory: new WebAssembly.Memory(MEMORY_LIMITS),
+      memory: createMemory(),
       shared: createSharedState(),
     };
   }
 
   /**
    * Resolves once the spool is recovered.
-   * @param {Required<SpoolOptions>} options
+   * @param {SessionOptions} options
    * @param {number} sampleRateHz
    */
   static async start(options, sampleRateHz) {
@@ -166,7 +193,7 @@ export class Session {
   }
 
   /**
-   * @param {Required<SpoolOptions>} options
+   * @param {SessionOptions} options
    * @param {number} sampleRateHz
    */
   async #startWorkers(options, sampleRateHz) {
@@ -182,6 +209,8 @@ export class Session {
     this.postMessage({ ...options, runtime: this.runtime, sampleRateHz, spoolPort: port2 }, [
       port2,
     ]);
+    const port = this.#webSocketWorker?.port;
+    if (port) this.postMessage({ type: "connectWebSockets", port }, [port]);
     await this.#waitForResult(0);
     addEventListener("pagehide", this.#closeWithPage);
   }
@@ -229,14 +258,20 @@ export class Session {
 
   /** @param {CuckooError | null} error */
   async #stopWorkers(error) {
-    await new Promise((resolve) => {
+    // Ending the Workers earlier would discard what a slow disk has yet to write.
+    const termination = new Promise((resolve) => {
       this.#spoolWorker.onmessage = resolve;
-      setTimeout(resolve, CLOSE_TIMEOUT_MS);
-      this.postMessage({ type: "close" });
+      this.#workerFailure.then(() => setTimeout(resolve, CLOSE_TIMEOUT_MS));
+    }).then(() => {
+      removeEventListener("pagehide", this.#closeWithPage);
+      this.#sessionWorker.terminate();
+      this.#spoolWorker.terminate();
     });
-    removeEventListener("pagehide", this.#closeWithPage);
-    this.#sessionWorker.terminate();
-    this.#spoolWorker.terminate();
+    this.postMessage({ type: "close" });
+    await Promise.race([
+      termination,
+      new Promise((resolve) => setTimeout(resolve, CLOSE_TIMEOUT_MS)),
+    ]);
     for (const { reject } of this.#pendingRequests.values()) {
       reject(new CuckooError("unknown_outcome", "the client ended before the call did"));
     }

@@ -3,21 +3,24 @@
 
 import { CertificateCache } from "./certificate_cache.js";
 import { MixerSocket } from "./sockets.js";
+import { markRunActive } from "./spool_locks.js";
+import { SpoolQueue } from "./spool_queue.js";
 import { WasmInstance } from "./wasm_instance.js";
+import { WebSocketConnector } from "./websockets.js";
 
 const NO_BYTES = new Uint8Array();
-/** A larger change of the offset between the clocks is a step of the wall clock. */
-const MAX_CLOCK_OFFSET_NOISE_MS = 2;
 
 class SessionHost {
   #instance;
   #shared;
-  #spoolPort;
+  #spoolQueue;
+  #runId = crypto.randomUUID();
+  #activeMark = markRunActive(this.#runId);
   #certificates;
   /** @type {Map<number, MixerSocket>} */
   #sockets = new Map();
   #timerId = 0;
-  #clockOffsetMs = Infinity;
+  #webSockets = new WebSocketConnector();
   #isStopped = false;
 
   /**
@@ -27,7 +30,7 @@ class SessionHost {
    */
   constructor(runtime, coordinators, spoolPort) {
     this.#shared = runtime.shared;
-    this.#spoolPort = spoolPort;
+    this.#spoolQueue = new SpoolQueue(spoolPort);
     this.#certificates = new CertificateCache(coordinators);
     this.#instance = new WasmInstance(
       runtime,
@@ -35,9 +38,16 @@ class SessionHost {
       (socketId, bytes) => this.#sockets.get(socketId)?.sendDatagram(bytes),
     );
     spoolPort.onmessage = ({ data }) => {
-      if (data.type === "reply") return this.deliverMessage(data);
-      this.#startSpool(data.files, { ...data.start, storageError: data.error });
+      if (data.files) return this.#startSpool(data.files, data.start, data.error);
+      for (const reply of data.replies) this.deliverMessage({ type: "reply", ...reply });
+      this.#spoolQueue.finishBatch();
     };
+  }
+
+  /** @param {Message} request */
+  async openSpool(request) {
+    await this.#activeMark;
+    this.#spoolQueue.openSpool({ ...request, runId: this.#runId });
   }
 
   /** @param {Message} message */
@@ -46,11 +56,13 @@ class SessionHost {
       message.port.onmessage = () => this.#callModule();
       return;
     }
+    if (message.type === "connectWebSockets") return this.#webSockets.useWorker(message.port);
     if (message.type === "join") this.#certificates.getHashes();
     this.deliverMessage(message);
     if (message.type !== "close") return;
     this.#isStopped = true;
-    this.#spoolPort.postMessage({ type: "close" });
+    this.#spoolQueue.closeSpool();
+    this.#activeMark.then((releaseMark) => releaseMark());
   }
 
   /**
@@ -64,12 +76,13 @@ class SessionHost {
   /**
    * @param {RecoveredFile[]} files
    * @param {Message} start
+   * @param {string | undefined} storageError
    */
-  #startSpool(files, { storageError, ...start }) {
+  #startSpool(files, start, storageError) {
     for (const { bytes, ...file } of files) {
       this.deliverMessage({ type: "recoveredFile", ...file }, bytes);
     }
-    this.deliverMessage({ type: "start", ...start, hasStorage: !storageError });
+    this.deliverMessage({ type: "start", ...start });
     postMessage({ type: "started", storageError });
   }
 
@@ -77,28 +90,15 @@ class SessionHost {
   #callModule(action = () => {}) {
     if (this.#isStopped) return;
     try {
+      if (Atomics.load(this.#shared.isMuted, 0)) this.#instance.recordMute();
       action();
       const delayMs = this.#instance.poll() - performance.now();
       clearTimeout(this.#timerId);
       this.#timerId = setTimeout(() => this.#callModule(), Math.ceil(Math.min(delayMs, 1000)));
-      this.#publishClock();
     } catch (error) {
       this.#isStopped = true;
       postMessage({ type: "crashed", reason: String(error) });
     }
-  }
-
-  /** Date.now() is rounded down, so the smallest offset is the most exact. */
-  #publishClock() {
-    const unixMs = Date.now();
-    const monotonicMs = performance.now();
-    if (Date.now() !== unixMs) return;
-    const changeMs = monotonicMs - unixMs - this.#clockOffsetMs;
-    if (changeMs < 0 || changeMs > MAX_CLOCK_OFFSET_NOISE_MS) {
-      this.#clockOffsetMs = monotonicMs - unixMs;
-    }
-    Atomics.store(this.#shared.clockOffsetUs, 0, BigInt(Math.round(this.#clockOffsetMs * 1000)));
-    Atomics.store(this.#shared.sessionTimeUs, 0, BigInt(Math.round(monotonicMs * 1000)));
   }
 
   /**
@@ -110,8 +110,11 @@ class SessionHost {
       case "fetch":
         return void this.#sendRequest(message, bytes);
       case "openSocket": {
-        const socket = new MixerSocket(message.url, this.#certificates, (datagram) =>
-          this.#callModule(() => this.#instance.receiveDatagram(datagram)),
+        const socket = new MixerSocket(
+          message.url,
+          this.#certificates,
+          this.#webSockets,
+          (datagram) => this.#callModule(() => this.#instance.receiveDatagram(datagram)),
         );
         return void this.#sockets.set(message.socketId, socket);
       }
@@ -120,7 +123,7 @@ class SessionHost {
         return void this.#sockets.delete(message.socketId);
       case "appendFile":
       case "removeFile":
-        return this.#spoolPort.postMessage({ ...message, bytes });
+        return this.#spoolQueue.addOperation({ ...message, bytes });
       case "log":
         return console.warn(`cuckoo: ${message.text}`);
       default:
@@ -153,8 +156,8 @@ class SessionHost {
   }
 }
 
-onmessage = ({ data: { runtime, coordinators, sampleRateHz, spoolName, spoolPort } }) => {
+onmessage = ({ data: { runtime, coordinators, sampleRateHz, spoolPort, ...spoolOptions } }) => {
   const host = new SessionHost(runtime, coordinators, spoolPort);
   onmessage = ({ data }) => host.handlePageMessage(data);
-  spoolPort.postMessage({ type: "open", spoolName, start: { coordinators, sampleRateHz } });
+  host.openSpool({ ...spoolOptions, start: { coordinators, sampleRateHz } });
 };

@@ -1,4 +1,5 @@
 /** @import { CertificateCache } from "./certificate_cache.js" */
+/** @import { WebSocketConnector } from "./websockets.js" */
 
 import { HandshakeBudget } from "./handshake_budget.js";
 
@@ -17,7 +18,6 @@ const RECONNECT_INTERVAL_MS = 500;
 /** An older datagram is too late for the mix, and the session sends its frames again. */
 const MAX_DATAGRAM_AGE_MS = 200;
 const MAX_QUEUED_DATAGRAMS = 64;
-const MAX_QUEUED_BYTES = 8192;
 
 const handshakeBudget = new HandshakeBudget();
 
@@ -64,31 +64,11 @@ function connectWebTransport(url, serverCertificateHashes, { onOpen, onDatagram,
   };
 }
 
-/**
- * @param {string} url
- * @param {ConnectionHandlers} handlers
- * @returns {Connection}
- */
-function connectWebSocket(url, { onOpen, onDatagram, onClose }) {
-  const socket = new WebSocket(url);
-  socket.binaryType = "arraybuffer";
-  socket.onopen = onOpen;
-  socket.onmessage = ({ data }) => onDatagram(new Uint8Array(data));
-  socket.onclose = onClose;
-  return {
-    sendDatagram(datagram) {
-      if (socket.readyState === WebSocket.OPEN && socket.bufferedAmount < MAX_QUEUED_BYTES) {
-        socket.send(datagram);
-      }
-    },
-    close: () => socket.close(),
-  };
-}
-
 /** Behaves like a UDP socket: it connects when it sends, and drops what it cannot send. */
 export class MixerSocket {
   #url;
   #certificates;
+  #webSockets;
   #onDatagram;
   /** @type {"idle" | "connecting" | "open" | "closed"} */
   #state = "idle";
@@ -101,11 +81,13 @@ export class MixerSocket {
   /**
    * @param {string} url https for WebTransport, or ws or wss.
    * @param {CertificateCache} certificates
+   * @param {WebSocketConnector} webSockets
    * @param {(datagram: Uint8Array) => void} onDatagram
    */
-  constructor(url, certificates, onDatagram) {
+  constructor(url, certificates, webSockets, onDatagram) {
     this.#url = url;
     this.#certificates = certificates;
+    this.#webSockets = webSockets;
     this.#onDatagram = onDatagram;
   }
 
@@ -142,7 +124,7 @@ export class MixerSocket {
       onClose: () => this.#setState("idle"),
     };
     if (this.#url.startsWith("ws")) {
-      this.#connection = connectWebSocket(this.#url, handlers);
+      this.#connection = this.#webSockets.connect(this.#url, handlers);
       return;
     }
     const hashes = "WebTransport" in globalThis && (await this.#certificates.getHashes());

@@ -1,24 +1,22 @@
 /** @import { RecoveredFile, SyncAccessHandle } from "./internal.js" */
 
-/** Has the format's version, so that no version touches another's files. */
-const ROOT_NAME = "cuckoo-spool-v1";
-/** A page that was just closed or reloaded can hold its lock a little longer. */
-const LOCK_TIMEOUT_MS = 500;
+import { lockSubdirectory, ROOT_NAME } from "./spool_locks.js";
+
 const MAX_OPEN_FILES = 8;
+/** Each read is three round trips to the browser's process, and a spool can have 20,000 files. */
+const MAX_PENDING_READS = 64;
 
 /**
- * Returns a function that releases the lock, or null if another page keeps it. The browser
- * releases it too when this Worker ends.
+ * @param {FileSystemDirectoryHandle} directory
  * @param {string} name
- * @returns {Promise<(() => void) | null>}
+ * @returns {Promise<RecoveredFile>}
  */
-function acquireLock(name) {
-  return new Promise((resolve) => {
-    const holdLock = () => new Promise((release) => resolve(() => release(null)));
-    navigator.locks
-      .request(name, { signal: AbortSignal.timeout(LOCK_TIMEOUT_MS) }, holdLock)
-      .catch(() => resolve(null));
-  });
+function readFile(directory, name) {
+  return directory
+    .getFileHandle(name)
+    .then((handle) => handle.getFile())
+    .then(async (file) => ({ name, bytes: new Uint8Array(await file.arrayBuffer()) }))
+    .catch((error) => ({ name, error: `cannot read the spool's file ${name}: ${error}` }));
 }
 
 /** @param {string} fileName */
@@ -35,7 +33,7 @@ export class SpoolDirectory {
   /** @type {RecoveredFile[]} */
   recoveredFiles = [];
   #directory;
-  #ownName = crypto.randomUUID();
+  #ownName;
   /** @type {Map<string, FileSystemDirectoryHandle>} */
   #subdirectoriesByLogName = new Map();
   /** @type {Map<string, SyncAccessHandle>} */
@@ -43,22 +41,30 @@ export class SpoolDirectory {
   /** @type {(() => void)[]} */
   #lockReleasers = [];
 
-  /** @param {FileSystemDirectoryHandle} directory */
-  constructor(directory) {
+  /**
+   * @param {FileSystemDirectoryHandle} directory
+   * @param {string} runId
+   */
+  constructor(directory, runId) {
     this.#directory = directory;
+    this.#ownName = runId;
   }
 
-  /** @param {string} spoolName */
-  static async open(spoolName) {
+  /**
+   * @param {string} spoolName
+   * @param {string} runId
+   * @param {number} closingRunTimeoutMs
+   */
+  static async open(spoolName, runId, closingRunTimeoutMs) {
     let handle = await navigator.storage.getDirectory();
     for (const name of [ROOT_NAME, spoolName]) {
       handle = await handle.getDirectoryHandle(name, { create: true });
     }
-    const spool = new SpoolDirectory(handle);
+    const spool = new SpoolDirectory(handle, runId);
     const names = [];
     for await (const name of handle.keys()) names.push(name);
-    if (!(await spool.#lockSubdirectory(spool.#ownName))) throw new Error("no Web Lock");
-    await Promise.all(names.map((name) => spool.#recoverSubdirectory(name)));
+    if (!(await spool.#lockSubdirectory(runId, 0))) throw new Error("no Web Lock");
+    await Promise.all(names.map((name) => spool.#recoverSubdirectory(name, closingRunTimeoutMs)));
     return spool;
   }
 
@@ -87,29 +93,33 @@ export class SpoolDirectory {
     for (const releaseLock of this.#lockReleasers) releaseLock();
   }
 
-  /** @param {string} name */
-  async #lockSubdirectory(name) {
-    const releaseLock = await acquireLock(`${ROOT_NAME}/${name}`);
+  /**
+   * @param {string} name
+   * @param {number} timeoutMs
+   */
+  async #lockSubdirectory(name, timeoutMs) {
+    const releaseLock = await lockSubdirectory(name, this.#ownName, timeoutMs);
     if (releaseLock) this.#lockReleasers.push(releaseLock);
     return releaseLock !== null;
   }
 
-  /** @param {string} subdirectoryName */
-  async #recoverSubdirectory(subdirectoryName) {
-    if (!(await this.#lockSubdirectory(subdirectoryName))) return;
+  /**
+   * @param {string} subdirectoryName
+   * @param {number} timeoutMs
+   */
+  async #recoverSubdirectory(subdirectoryName, timeoutMs) {
     try {
+      if (!(await this.#lockSubdirectory(subdirectoryName, timeoutMs))) return;
       const subdirectory = await this.#directory.getDirectoryHandle(subdirectoryName);
       const names = [];
       for await (const name of subdirectory.keys()) names.push(name);
       if (names.length === 0) await this.#directory.removeEntry(subdirectoryName);
-      for (const name of names) {
-        this.#subdirectoriesByLogName.set(getLogName(name), subdirectory);
-        const content = await subdirectory
-          .getFileHandle(name)
-          .then((handle) => handle.getFile())
-          .then(async (file) => ({ bytes: new Uint8Array(await file.arrayBuffer()) }))
-          .catch((error) => ({ error: `cannot read the spool's file ${name}: ${error}` }));
-        this.recoveredFiles.push({ name, ...content });
+      for (const name of names) this.#subdirectoriesByLogName.set(getLogName(name), subdirectory);
+      while (names.length > 0) {
+        const reads = names
+          .splice(0, MAX_PENDING_READS)
+          .map((name) => readFile(subdirectory, name));
+        this.recoveredFiles.push(...(await Promise.all(reads)));
       }
     } catch (error) {
       // Another page has removed it since it was listed.

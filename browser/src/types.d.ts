@@ -36,7 +36,8 @@ export interface SpoolOptions {
 export interface ClientOptions extends SpoolOptions {
   /**
    * Default: the default microphone without echo cancellation, noise suppression and gain control.
-   * `false` sends silence, and suits a listener. An AudioNode brings its own AudioContext.
+   * `false` sends silence, and suits a listener. An AudioNode brings its own AudioContext. The client
+   * reopens only the default microphone after its track has ended.
    */
   microphone?: MediaStream | AudioNode | false;
   /** At 44,100 or 48,000 Hz. Default: a new one, which the client also closes. */
@@ -142,6 +143,8 @@ export interface Status {
   leak: Leak;
   /** By `Client.setMuted`. */
   isMuted: boolean;
+  /** Set while the microphone's track has ended or is muted by the system. Nothing is captured. */
+  microphoneError: string | null;
 }
 
 /** A command that the room has applied. Every member receives these in the same order. */
@@ -183,7 +186,11 @@ export interface ClientEvents {
   timing: Timing;
   /** `isDetected` has changed. */
   leak: Leak;
-  /** The device's real sample rate cannot be followed, so the voice has gaps or is off the beat. */
+  /**
+   * "unavailable": `microphoneError` was set. "data_loss": a take lacks frames that the client
+   * dropped, or at least 1 s of the voice, and so stays incomplete. "invalid_argument": the device's
+   * real sample rate cannot be followed. After the last two, `ended` has such an error too.
+   */
   deviceError: CuckooError;
   /** The spool cannot write the current take, so closing the tab would lose its unsaved frames. */
   spoolError: CuckooError;
@@ -207,7 +214,10 @@ export interface Client {
   join(ticket: string): Promise<Room>;
   /** Stops capturing, waits until every frame is saved, and frees the seat. Rejects like `ended`. */
   leave(): Promise<void>;
-  /** Ends at once, as closing the tab does. Unsaved frames stay in the spool. */
+  /**
+   * Ends at once, as closing the tab does. Unsaved frames stay in the spool. If the disk needs over
+   * 3 s for them, it resolves then, and the writing goes on for as long as the page is open.
+   */
   close(): Promise<void>;
 
   /** At most 50 ms old. */
@@ -217,7 +227,7 @@ export interface Client {
    * the member's gain: from -127 (silent, muted or absent) to 0 dBFS.
    */
   getLevels(): Map<string, number>;
-  /** The point of the backing track that is audible now, or null while no song plays. */
+  /** The point of the backing track that is audible now, or null while none is. */
   getBackingPositionMs(): number | null;
 
   /** Mono or stereo, at any sample rate. The client keeps a copy. */

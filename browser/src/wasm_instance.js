@@ -116,6 +116,11 @@ export class WasmInstance {
     this.#exports.receive_datagram();
   }
 
+  /** Tells the module that the app is muted, which the worklet does only while it runs. */
+  recordMute() {
+    this.#exports.record_mute();
+  }
+
   /** Returns the value of `performance.now()` at which to call it again. */
   poll() {
     return this.#exports.poll_client();

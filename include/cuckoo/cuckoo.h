@@ -155,8 +155,10 @@ typedef enum CuckooEventType {
   /* The last event, once every frame of this client is saved or given up. `result` is CUCKOO_OK
    * only if none was given up. Any other also sets the error message. */
   CUCKOO_EVENT_ENDED,
-  /* The device's real sample rate cannot be followed, so the voice has gaps or is off the beat. It
-   * sets the error message. The session goes on, and ends with this error in place of CUCKOO_OK. */
+  /* With the result CUCKOO_DATA_LOSS, a take lacks this singer's voice and stays incomplete: no
+   * audio was processed for 1 s while unmuted, or the library had to drop frames. Otherwise the
+   * device's real sample rate cannot be followed, so the voice has gaps or is off the beat. It sets
+   * the error message. The session goes on, and ends with such an error in place of CUCKOO_OK. */
   CUCKOO_EVENT_DEVICE_ERROR,
   /* Follows the CUCKOO_EVENT_COMMAND with this `sequence` if that play, pause, seek, stop or close
    * had taken effect before this member heard of it. After a play or seek, `position_entered` is

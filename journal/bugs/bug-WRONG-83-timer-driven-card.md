@@ -1,4 +1,4 @@
-# WRONG-83: a wrong rate was not reported if a timer delivered the callbacks (a limit)
+# WRONG-83: a wrong rate was not reported if a timer delivered the callbacks
 
 **Found by.** Independent tester, privacy
 
@@ -25,3 +25,15 @@ The expected failures are `SampleRateMonitorTest.ExpectedFailureWrong83FastDevic
 The cause cannot be known from the calls: a slow card makes those of an exact one that misses callbacks, and a fast one those of a backlog that drains. So no error is raised, and
 `cuckoo_get_device_status` reports the fact instead: `slip_ms`, the duration of all samples minus the elapsed time. The three expected failures are replaced by
 `SampleRateMonitorTest.SlipOfATimerDrivenDeviceIsExactToOneBlock`, which covers -5,000 to 5,000 ppm.
+
+## Fix
+
+The drift itself needed no knowledge of its cause. The track already skipped when a device had dropped samples, but paused only at an error of 100 ms. It now pauses once samples have come 15 ms early,
+so at 3,000 ppm it stays within 25 ms of the room clock (simulated). The frames around each jump are [unverified](bug-WRONG-231-audio-of-a-neighbouring-position.md).
+
+A fast card is reported when the slip sets a new maximum, by more than 700 ppm, in each of three periods of 10 s. A catch-up after a stall sets no maximum, and a backlog at the first callback would have to drain for over 20 s.
+Both regressions of the attempts above keep their tests. A slow card still raises no error, because it makes the calls of one that misses callbacks; its track stays on the beat, and its frames are marked.
+
+**Cost.** A pause of 15 to 25 ms in the backing track, about every 10 s at 3,000 ppm.
+
+**Tests.** `CaptureLossTest.AFastTimerDrivenDeviceStaysOnTheRoomClockAndIsReported`, `SampleRateMonitorTest.ReportsAFastTimerDrivenDevice`.

@@ -41,7 +41,8 @@ bool AudioPath::process_block(Time callback_time, DeviceLatency latency,
     wrong_sample_rate_hz_ = *rate_hz;
   device_slip_.store(rate_monitor_.get_slip(), std::memory_order_relaxed);
 
-  singer_.set_muted(was_muted_.exchange(false) || is_muted_ || timing.is_muted, block_);
+  singer_.set_muted(was_muted_.exchange(false) || is_muted_ || timing.is_muted || !has_microphone_,
+                    block_);
   singer_.append_input(input);
   std::ranges::fill(output, 0.0F);
   std::ranges::fill(side, 0.0F);
@@ -79,7 +80,10 @@ bool AudioPath::queue_captured_frames(const Timing& timing) {
   session::AudioReport audio_report;
   while (const auto report = singer_.capture_frame(timing, block_, audio_report)) {
     EncodedFrame* slot = encoded_frames_.get_free_slot();
-    if (slot == nullptr) continue;
+    if (slot == nullptr) {
+      dropped_end_tick_ = report->tick + 1;
+      continue;
+    }
     slot->report = *report;
     slot->audio_report = audio_report;
     slot->payload.set_bytes(report->payload);
@@ -108,8 +112,18 @@ std::optional<Time> AudioPath::exchange_with(Client& client, Time now) {
   sent_report_.playout_delay = client.get_timing().playout_delay;
   sent_report_.concealed_frame_count = concealed_count_.load(std::memory_order_relaxed);
   client.get_session().set_audio_report(sent_report_);
+  const Timing& timing = client.get_timing();
+  if (!timing.is_running || !timing.is_singer) return std::nullopt;
+  const Tick room_tick = get_tick_at(timing.to_room_time(std::min(now, client.get_time())));
+  // The first frame is ahead of the room clock by the device's latency and the lead.
+  if (!std::exchange(has_capture_started_, true))
+    capture_gaps_.skip_to(room_tick + (2 * kMaxDeviceLatency + session::kMaxLead) / kFrameDuration);
+  const Tick dropped_end_tick = dropped_end_tick_;
+  const bool was_muted = has_recent_mute_.exchange(false) || is_muted_ || timing.is_muted;
   for (; EncodedFrame* frame = encoded_frames_.get_front(); encoded_frames_.pop()) {
+    declare_missed_frames(client, frame->report.tick, was_muted);
     if (frame->report.ready_at > now) return frame->report.ready_at;
+    capture_gaps_.skip_to(frame->report.tick + 1);
     sent_report_.lead = frame->audio_report.lead;
     sent_report_.drift_ppm = frame->audio_report.drift_ppm;
     client.get_session().set_audio_report(sent_report_);
@@ -117,7 +131,18 @@ std::optional<Time> AudioPath::exchange_with(Client& client, Time now) {
     frame->report.reduced_payload = frame->reduced_payload.get_bytes();
     client.submit_frame(frame->report);
   }
+  declare_missed_frames(client, std::max(room_tick, dropped_end_tick), was_muted);
   return std::nullopt;
+}
+
+void AudioPath::declare_missed_frames(Client& client, Tick end_tick, bool was_muted) {
+  if (const Tick dropped_end_tick = dropped_end_tick_; dropped_end_tick <= end_tick) {
+    client.declare_missed_frames(capture_gaps_.take_ticks(dropped_end_tick),
+                                 "the client's network thread did not run for 20 s");
+  }
+  if (was_muted) capture_gaps_.skip_to(end_tick);
+  client.declare_missed_frames(capture_gaps_.find_outage(end_tick),
+                               "the device delivered no microphone input for at least 1 s");
 }
 
 }  // namespace cuckoo::client

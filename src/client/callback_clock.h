@@ -21,8 +21,14 @@ class CallbackClock {
       min_lateness_ = Duration::max();
       window_start_ = now;
     }
-    expected_time_ = time + audio::from_samples(static_cast<double>(sample_count));
+    expected_time_ = time;
+    add_samples(sample_count);
     return time;
+  }
+
+  /// Adds the samples of callbacks whose times are not passed to filter_time().
+  void add_samples(size_t sample_count) {
+    if (expected_time_) *expected_time_ += audio::from_samples(static_cast<double>(sample_count));
   }
 
  private:

@@ -12,6 +12,10 @@ namespace {
 constexpr double kMinLatencyChangeSamples = audio::to_samples(250us);
 /// Exceeds what skew adds between two blocks.
 constexpr Duration kMinDroppedDuration = 1ms;
+/// A shorter jump moves the frames around it by less than a frame.
+constexpr double kMinInvalidatingJumpSamples = audio::to_samples(15ms);
+/// CallbackClock needs these to tell missed callbacks from a late thread.
+constexpr int kDetectionBlockCount = 3;
 
 double get_round_trip_samples(const DeviceBlock& block) {
   return audio::to_samples(block.latency.input + block.latency.output);
@@ -49,8 +53,27 @@ void CaptureSchedule::begin_block(const Timing& timing, const DeviceBlock& block
   }
   const Time expected_time = previous_block_.get_sample_time(static_cast<double>(block.index));
   if (block.callback_time - expected_time > kMinDroppedDuration) steering_.report_dropped_samples();
+  if (expected_time - block.callback_time > kMinDroppedDuration) steering_.report_extra_samples();
   previous_block_ = block;
-  steering_.update_map(make_steering_input(timing, block), timing.timeline);
+  const double distance = steering_.update_map(make_steering_input(timing, block), timing.timeline);
+  if (distance != 0) record_clock_jump(distance, block);
+}
+
+// The input that follows a dropout is matched with the output that preceded it, for one round trip.
+// Those frames are discarded if that at most doubles the hole, and are otherwise only unverified.
+void CaptureSchedule::record_clock_jump(double distance, const DeviceBlock& block) {
+  const song_clock::Gap& gap = get_output_map().get_recent_gaps().back();
+  const Tick end_tick = song_clock::get_position_tick(gap.end + song_clock::kFadeSamples) + 1;
+  const double affected_samples =
+      distance > 0 ? round_trip_samples_ + kDetectionBlockCount * block.sample_count : 0;
+  const Tick begin_tick =
+      song_clock::get_position_tick(gap.begin - song_clock::kFadeSamples - affected_samples);
+  // Client::submit_frame() has marked the earlier range, unless a frame of it is still to come.
+  if (unverified_ticks_.end <= tick_ && invalid_ticks_.end < tick_)
+    unverified_ticks_.begin = begin_tick;
+  unverified_ticks_.end = end_tick;
+  if (distance >= std::max(kMinInvalidatingJumpSamples, round_trip_samples_))
+    invalid_ticks_ = {tick_, end_tick};
 }
 
 double CaptureSchedule::get_input_index(double position) const {
@@ -95,7 +118,8 @@ CaptureReport CaptureSchedule::finish_frame(const Timing& timing, const DeviceBl
                      std::ranges::none_of(get_output_map().get_recent_gaps(), overlaps_frame),
       .device_latency = block.latency.input + block.latency.output,
       .first_input_index = get_input_index(position),
-      .last_input_index = get_ready_index()};
+      .last_input_index = get_ready_index(),
+      .unverified_ticks = unverified_ticks_};
   ++tick_;
   skip_silent_frames();
   return report;

@@ -30,12 +30,19 @@ class CaptureSchedule {
   /// When to send the current frame, which `block` completes.
   [[nodiscard]] Time get_send_time(const DeviceBlock& block) const;
 
+  /// True if a dropout has left the frame of `tick` with silence, or with the sound of a later
+  /// time.
+  [[nodiscard]] bool is_frame_invalid(Tick tick) const {
+    return invalid_ticks_.contains_tick(tick);
+  }
+
   /// Describes the current frame, which `block` completed, except for its stamp and payload.
   /// Updates the lead and drift in `audio_report`, and moves to the next frame.
   CaptureReport finish_frame(const Timing& timing, const DeviceBlock& block,
                              session::AudioReport& audio_report);
 
  private:
+  void record_clock_jump(double distance, const DeviceBlock& block);
   void skip_silent_frames();
 
   Tick tick_ = 0;
@@ -44,6 +51,8 @@ class CaptureSchedule {
   /// Applies to positions before latency_gap_.
   double previous_round_trip_samples_ = 0;
   song_clock::Gap latency_gap_;
+  TickRange unverified_ticks_;
+  TickRange invalid_ticks_;
   song_clock::Steering steering_;
 };
 

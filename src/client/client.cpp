@@ -39,10 +39,28 @@ void Client::submit_frame(const CaptureReport& frame) {
   if (frame.device_latency >= kMinUncoveredDeviceLatency && room_stamp.is_recorded() &&
       room_stamp.segment > frame.stamp.segment && session_->declare_unplayed_frame(room_stamp))
     ++unplayed_frame_count_;
+  const Tick unverified_end_tick = std::min(frame.unverified_ticks.end, frame.tick + 1);
+  for (Tick tick = std::max(frame.unverified_ticks.begin, unverified_end_tick_);
+       tick < unverified_end_tick; unverified_end_tick_ = ++tick)
+    session_->mark_timing_unverified(timing_.timeline.get_stamp(tick));
   if (session_->submit_frame({frame.tick, frame.stamp, frame.payload, frame.reduced_payload})) {
     observer_.on_frame_captured(frame);
   }
   timing_.reduced_payload_bytes = session_->get_reduced_payload_bytes();
+}
+
+void Client::declare_missed_frames(TickRange ticks, std::string_view cause) {
+  for (Tick tick = ticks.begin; tick < ticks.end; ++tick) {
+    const Stamp stamp = timing_.timeline.get_stamp(tick);
+    if (!session_->declare_missed_frame(stamp)) continue;
+    ++missed_frame_count_;
+    if (std::exchange(missed_end_tick_, tick + 1) == tick) continue;
+    missed_frame_cause_ =
+        fmt::format("take {} lacks the voice from {:.2f} s: {}",
+                    format_take_id({session_->get_room_state().room_id(), stamp.take_number}),
+                    to_seconds(kFrameDuration * stamp.frame_index), cause);
+    observer_.on_device_error({ErrorCode::kDataLoss, missed_frame_cause_});
+  }
 }
 
 void Client::report_wrong_sample_rate(double rate_hz) {
@@ -133,6 +151,11 @@ std::optional<std::array<uint8_t, kMaxSeats>> Client::get_seat_levels() const {
 
 void Client::on_ended(const Status& status) {
   timing_.has_ended = true;
+  if (missed_frame_count_ > 0) {
+    device_status_ = Error{
+        ErrorCode::kDataLoss,
+        fmt::format("{} frames were not captured; {}", missed_frame_count_, missed_frame_cause_)};
+  }
   observer_.on_ended(status ? device_status_ : status);
 }
 

@@ -33,6 +33,9 @@ class Client final : private session::SessionObserver {
   session::Session& get_session() { return *session_; }
   [[nodiscard]] const Timing& get_timing() const { return timing_; }
   void submit_frame(const CaptureReport& frame);
+  /// Declares the frames of `ticks` that a take expects, and reports them with `cause`.
+  void declare_missed_frames(TickRange ticks, std::string_view cause);
+  [[nodiscard]] Time get_time() const { return scheduler_.now(); }
   /// Of Session::declare_unplayed_frame(), over all takes.
   [[nodiscard]] uint64_t get_unplayed_frame_count() const { return unplayed_frame_count_; }
   /// As SessionObserver::on_seat_levels(). nullopt if none has arrived in the last 300 ms.
@@ -86,6 +89,11 @@ class Client final : private session::SessionObserver {
   std::array<uint8_t, kMaxSeats> seat_levels_{};
   Time seat_levels_expiry_ = Time::min();
   uint64_t unplayed_frame_count_ = 0;
+  uint64_t missed_frame_count_ = 0;
+  std::string missed_frame_cause_;
+  /// Both follow the last tick that was declared so.
+  Tick missed_end_tick_ = 0;
+  Tick unverified_end_tick_ = 0;
 };
 
 }  // namespace cuckoo::client

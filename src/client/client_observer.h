@@ -3,6 +3,7 @@
 #include <span>
 
 #include "client/session/session.h"
+#include "client/tick_range.h"
 
 namespace cuckoo::client {
 
@@ -24,6 +25,8 @@ struct CaptureReport {
   /// The first and the last of the device's input samples in the frame, as DeviceBlock::index.
   double first_input_index = 0;
   double last_input_index = 0;
+  /// Around the newest jump of the device's timing, where the voice may be off the beat.
+  TickRange unverified_ticks;
 };
 
 /// One period of playout. Ticks and stamps strictly increase.
@@ -52,7 +55,8 @@ class ClientObserver : public session::SessionObserver {
  public:
   /// Follows the frame's first on_frame_sending().
   virtual void on_frame_captured(const CaptureReport& /*report*/) {}
-  /// Called at most once. The session goes on, but it ends with `error` in place of success.
+  /// Called once for a wrong sample rate, and with kDataLoss at the start of each run of missed
+  /// frames. The session goes on, but it ends with such an error in place of success.
   virtual void on_device_error(const Error& /*error*/) {}
   /// Called on the audio thread, if there is one. The call can precede or follow `heard_at`.
   virtual void on_frame_played(const PlayoutReport& /*report*/) {}

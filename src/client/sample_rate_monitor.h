@@ -26,6 +26,7 @@ class SampleRateMonitor {
     if (!window_start_) window_start_ = origin_ = {time, sample_index};
     slip_ = audio::from_samples(static_cast<double>(sample_index - origin_.sample_index)) -
             (time - origin_.time);
+    max_slip_ = std::max(max_slip_, slip_);
     const Duration elapsed = time - window_start_->time;
     if (elapsed < kWindowDuration) return std::nullopt;
     const double deviation = static_cast<double>(sample_index - window_start_->sample_index) /
@@ -34,7 +35,11 @@ class SampleRateMonitor {
     history_[window_count_ % history_.size()] = deviation;
     deviations_[window_count_++ % deviations_.size()] = deviation;
     window_start_ = {time, sample_index};
-    return window_count_ < deviations_.size() ? std::nullopt : find_wrong_rate();
+    if (window_count_ < deviations_.size()) return std::nullopt;
+    const std::optional<double> gaining_rate_hz =
+        window_count_ % deviations_.size() == 0 ? finish_gain_period(time) : std::nullopt;
+    const std::optional<double> rate_hz = find_wrong_rate();
+    return rate_hz ? rate_hz : gaining_rate_hz;
   }
 
   /// The duration of the samples so far, minus the time that they took. It shows a wrong rate that
@@ -47,10 +52,37 @@ class SampleRateMonitor {
     int64_t sample_index = 0;
   };
 
+  struct GainPeriodEnd {
+    Time time;
+    Duration max_slip{};
+  };
+
   static constexpr Duration kWindowDuration = 1s;
+  /// Exceeds the error that a timer of 10 ms causes in a gain.
+  static constexpr Duration kGainMargin = 15ms;
   static constexpr int kMinDeviatingWindowCount = 7;
   /// A window that is further from the typical one has a stall or a missed callback.
   static constexpr double kMaxJitterDeviation = 4000e-6;
+
+  /// A timer delivers a fast device's extra samples in steps, which find_wrong_rate() omits. Only
+  /// such a device sets a new maximum of the slip in each of three periods: a catch-up after a
+  /// stall sets none, and a backlog at the first callback ends.
+  std::optional<double> finish_gain_period(Time time) {
+    if (window_count_ == deviations_.size()) period_ends_.fill({origin_.time});
+    std::shift_left(period_ends_.begin(), period_ends_.end(), 1);
+    period_ends_.back() = {time, max_slip_};
+    const auto get_excess = [](const GainPeriodEnd& first, const GainPeriodEnd& last) {
+      return to_seconds(last.max_slip - first.max_slip) -
+             kMaxDeviation * to_seconds(last.time - first.time);
+    };
+    for (size_t index = 1; index < period_ends_.size(); ++index) {
+      if (get_excess(period_ends_[index - 1], period_ends_[index]) <= 0) return std::nullopt;
+    }
+    const double excess = get_excess(period_ends_.front(), period_ends_.back());
+    if (excess <= to_seconds(kGainMargin)) return std::nullopt;
+    return kSampleRate *
+           (1 + kMaxDeviation + excess / to_seconds(time - period_ends_.front().time));
+  }
 
   [[nodiscard]] std::optional<double> find_wrong_rate() const {
     auto sorted = deviations_;
@@ -106,6 +138,8 @@ class SampleRateMonitor {
 
   Point origin_;
   Duration slip_{};
+  Duration max_slip_{};
+  std::array<GainPeriodEnd, 4> period_ends_{};
   std::optional<Point> window_start_;
   std::array<double, 10> deviations_{};
   std::array<double, 30> history_{};

@@ -94,6 +94,11 @@ TEST(SampleRateMonitorTest, SlipOfATimerDrivenDeviceIsExactToOneBlock) {
   }
 }
 
+TEST(SampleRateMonitorTest, ReportsAFastTimerDrivenDevice) {
+  for (const double rate_hz : {48'072, 48'144, 48'240})
+    EXPECT_NEAR(run_timer_driven_device(rate_hz), rate_hz, 20);
+}
+
 TEST(SampleRateMonitorTest, IgnoresATimerDrivenDeviceWithinTheLimit) {
   for (const double rate_hz : {47'976, 48'000, 48'024})
     EXPECT_EQ(run_timer_driven_device(rate_hz), 0);

@@ -61,7 +61,8 @@ std::optional<CaptureReport> SingerPath::capture_frame(const Timing& timing,
     // A muted frame is encoded too, so that the encoder's overlap keeps no earlier input.
     report.payload = encoder_.encode_frame(frame_);
     // After a jump of seconds, the stamps of the frames in flight are no longer known.
-    if (is_muted_ || unmuted_sample_count_ == 0 || !played_timeline_.contains_tick(report.tick))
+    if (is_muted_ || unmuted_sample_count_ == 0 || !played_timeline_.contains_tick(report.tick) ||
+        schedule_->is_frame_invalid(report.tick))
       continue;
     report.stamp = played_timeline_.get_stamp(report.tick);
     return report;

@@ -15,6 +15,10 @@ Error make_capture_error(std::string message) {
   return {ErrorCode::kInvalidArgument, std::move(message)};
 }
 
+Stamp get_range_end(const pb::FrameRange& range) {
+  return {range.segment(), range.first_frame_index() + range.frame_count()};
+}
+
 /// Checks that successive ranges are in stamp order and within the limit on song positions.
 class RangeOrderChecker {
  public:
@@ -60,8 +64,9 @@ Status check_declaration(const pb::CaptureDeclaration& declaration) {
     return make_capture_error(fmt::format("the declaration's version is {}; the limit is {}",
                                           declaration.version(), kMaxDeclarationVersion));
   }
-  if (Status status = check_ranges(declaration.verified_ranges(), kMaxVerifiedRanges); !status)
-    return status;
+  for (const auto* ranges : {&declaration.verified_ranges(), &declaration.unverified_ranges()}) {
+    if (Status status = check_ranges(*ranges, kMaxVerifiedRanges); !status) return status;
+  }
   return check_ranges(declaration.ranges());
 }
 
@@ -121,12 +126,9 @@ void append_position(FrameRanges& ranges, uint32_t segment, uint32_t frame_index
 }
 
 StampInterval get_unlisted_interval(const pb::CaptureDeclaration& declaration) {
-  const auto get_end = [](const pb::FrameRange& range) {
-    return Stamp{range.segment(), range.first_frame_index() + range.frame_count()};
-  };
   const Stamp begin =
-      declaration.ranges().empty() ? Stamp() : get_end(*declaration.ranges().rbegin());
-  return {begin, std::max(begin, get_end(declaration.last_unlisted_frame()))};
+      declaration.ranges().empty() ? Stamp() : get_range_end(*declaration.ranges().rbegin());
+  return {begin, std::max(begin, get_range_end(declaration.last_unlisted_frame()))};
 }
 
 void add_declared_frame(pb::CaptureDeclaration& declaration, Stamp stamp, ByteSpan payload) {
@@ -146,6 +148,18 @@ void add_verified_frame(pb::CaptureDeclaration& declaration, Stamp stamp) {
   FrameRanges& ranges = *declaration.mutable_verified_ranges();
   append_position(ranges, stamp.segment, stamp.frame_index);
   if (ranges.size() > kMaxVerifiedRanges) ranges.RemoveLast();
+}
+
+void add_unverified_frame(pb::CaptureDeclaration& declaration, Stamp stamp) {
+  FrameRanges& ranges = *declaration.mutable_unverified_ranges();
+  if (declaration.needs_timing_verification() ||
+      (!ranges.empty() &&
+       Stamp{stamp.segment, stamp.frame_index} < get_range_end(*ranges.rbegin())))
+    return;
+  append_position(ranges, stamp.segment, stamp.frame_index);
+  if (ranges.size() <= kMaxVerifiedRanges) return;
+  ranges.Clear();
+  declaration.set_needs_timing_verification(true);
 }
 
 void remove_declared_frame(pb::CaptureDeclaration& declaration, Stamp stamp, ByteSpan payload) {

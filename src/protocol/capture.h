@@ -58,6 +58,9 @@ void add_declared_frame(pb::CaptureDeclaration& declaration, Stamp stamp, ByteSp
 
 /// `stamp` must follow every verified position. Past kMaxVerifiedRanges, it stays unverified.
 void add_verified_frame(pb::CaptureDeclaration& declaration, Stamp stamp);
+/// Ignores `stamp` unless it follows every unverified position. Past kMaxVerifiedRanges, all frames
+/// of the run become unverified.
+void add_unverified_frame(pb::CaptureDeclaration& declaration, Stamp stamp);
 /// Does nothing unless `stamp` is listed, or is in the unlisted interval.
 void remove_declared_frame(pb::CaptureDeclaration& declaration, Stamp stamp, ByteSpan payload);
 

@@ -29,6 +29,19 @@ TEST(CaptureTest, FramesPastTheLimitOfVerifiedRangesStayUnverified) {
   EXPECT_FALSE(parse_declaration(as_byte_span(declaration.SerializeAsString())));
 }
 
+TEST(CaptureTest, AllFramesAreUnverifiedPastTheLimitOfUnverifiedRanges) {
+  pb::CaptureDeclaration declaration;
+  for (uint32_t index = 0; index < 2 * kMaxVerifiedRanges; index += 2) {
+    add_unverified_frame(declaration, {1, index, 1});
+    add_unverified_frame(declaration, {1, 0, 1});
+  }
+  EXPECT_EQ(declaration.unverified_ranges_size(), kMaxVerifiedRanges);
+  EXPECT_FALSE(declaration.needs_timing_verification());
+  add_unverified_frame(declaration, {2, 0, 1});
+  EXPECT_THAT(declaration.unverified_ranges(), testing::IsEmpty());
+  EXPECT_TRUE(declaration.needs_timing_verification());
+}
+
 TEST(CaptureTest, RemovingFramesEqualsNeverAddingThem) {
   SeededRandom random(1);
   const auto draw_stamp = [&] {

@@ -34,3 +34,28 @@ test("Firefox sings with a native client, through a sound server's microphone", 
   );
   await fixture.cluster.checkExport(takeId, ["alto", "bass"]);
 });
+
+test("Firefox receives the mix over WebSocket while its page is blocked", async (t) => {
+  const BLOCK_MS = 5000;
+  const pulseServer = await startPulseLoop(t, 48000);
+  const fixture = await BrowserFixture.start(t, {
+    launchBrowser: () => launchFirefox({ pulseServer }),
+  });
+  await fixture.setPacketLoss({ udp: 100 });
+  const alto = await fixture.joinRoom("alto", { toneHz: 750 }, await fixture.browser.newContext());
+  await alto.waitForTransport("websocket");
+  await alto.evaluate((app) => app.client.play());
+  await alto.waitForSavedFrames();
+  const getConcealedCount = async () => (await alto.getStatus()).link.concealedFrameCount;
+  const initialCount = await getConcealedCount();
+  await alto.evaluate((_, durationMs) => {
+    for (const end = performance.now() + durationMs; performance.now() < end;);
+  }, BLOCK_MS);
+  await alto.waitForSavedFrames();
+  await alto.waitForSavedFrames();
+
+  // A blocked socket would miss every mix of that time. A loaded machine misses only some.
+  const concealedCount = (await getConcealedCount()) - initialCount;
+  t.diagnostic(`${concealedCount} mixes were concealed`);
+  assert.ok(concealedCount < (0.9 * BLOCK_MS) / 20);
+});

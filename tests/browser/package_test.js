@@ -78,13 +78,14 @@ test("the installed package sings from another origin", async (t) => {
       Promise.all(
         [
           client.setSong({ id: "song-2" }),
+          client.setSong(),
           client.seek(-1),
           client.removeMember("nobody\ud800"),
           client.join("another-ticket"),
         ].map(getErrorCode),
       ),
     );
-    assert.deepEqual(codes, ["conflict", "invalid_argument", "invalid_argument", "conflict"]);
+    assert.deepEqual(codes, ["conflict", ...Array(3).fill("invalid_argument"), "conflict"]);
   });
 
   await t.test("the take has both voices, and a removed member ends with an error", async () => {

@@ -27,7 +27,15 @@ window.app = {
     }
     this.analyser = new AnalyserNode(audioContext, { fftSize: FFT_SIZE, smoothingTimeConstant: 0 });
     this.client.outputNode.connect(this.analyser);
-    for (const name of ["joined", "command", "timing", "leak", "deviceError", "ended"]) {
+    for (const name of [
+      "joined",
+      "command",
+      "timing",
+      "leak",
+      "deviceError",
+      "spoolError",
+      "ended",
+    ]) {
       this.client.on(name, (value) => this.events.push({ name, value }));
     }
   },
@@ -62,12 +70,20 @@ window.app = {
     return this.client.setBacking(track);
   },
 
+  runInAudioThread(source) {
+    const url = URL.createObjectURL(new Blob([source], { type: "text/javascript" }));
+    return this.client.audioContext.audioWorklet.addModule(url);
+  },
+
+  listErrorCodes(eventName) {
+    return this.events.filter(({ name }) => name === eventName).map(({ value }) => value.code);
+  },
+
   async stallAudioThread(durationMs) {
     const { audioContext } = this.client;
     const source = `registerProcessor("stall", class extends AudioWorkletProcessor {
       process() { for (const end = Date.now() + ${durationMs}; Date.now() < end; ); } });`;
-    const url = URL.createObjectURL(new Blob([source], { type: "text/javascript" }));
-    await audioContext.audioWorklet.addModule(url);
+    await this.runInAudioThread(source);
     new AudioWorkletNode(audioContext, "stall").connect(audioContext.destination);
   },
 

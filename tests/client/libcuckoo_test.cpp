@@ -86,6 +86,20 @@ TEST_F(RealProcessLibraryTest, FollowsCommandsAndSavesNothingWhileMuted) {
   EXPECT_EQ(get_status().abandoned_frame_count, 0);
 }
 
+TEST_F(RealProcessLibraryTest, ReportsADeviceThatStopsInASong) {
+  start_client(create_ticket("ana"));
+  wait_for_event(CUCKOO_EVENT_JOINED);
+  ASSERT_EQ(cuckoo_send_command(client, CUCKOO_COMMAND_PLAY, 0), CUCKOO_OK);
+  ASSERT_TRUE(wait_until([&] { return get_status().saved_frame_count > 10; }));
+  device = {};
+  EXPECT_EQ(wait_for_event(CUCKOO_EVENT_DEVICE_ERROR).result, CUCKOO_DATA_LOSS);
+  EXPECT_GE(cuckoo_get_backing_position(client), 0);
+  ASSERT_EQ(cuckoo_send_command(client, CUCKOO_COMMAND_STOP, 0), CUCKOO_OK);
+  EXPECT_TRUE(wait_until([&] { return cuckoo_get_backing_position(client) == -1; }));
+  cuckoo_leave_room(client);
+  EXPECT_EQ(wait_for_event(CUCKOO_EVENT_ENDED).result, CUCKOO_DATA_LOSS);
+}
+
 TEST_F(RealProcessLibraryTest, LevelsFollowTheMicrophone) {
   start_client(create_ticket("ana"));
   std::array<CuckooLevel, 8> levels{};

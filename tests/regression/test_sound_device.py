@@ -99,3 +99,27 @@ def test_unknown_microphone_is_refused_with_the_known_ones(sandbox, room):
         environment=start_sound_server(sandbox, "silence"))
     assert exit_status == 2
     assert "must be one of" in output and "default" in output
+
+
+def test_frozen_sound_server_ends_the_command(sandbox, room):
+    environment = start_sound_server(sandbox, "silence")
+    sound_server = sandbox.processes[-1]
+    singer = sandbox.start_command("cuckoo", "sing", room.id, "--name", "ann", "--device",
+                                   environment=environment)
+    room.start_take()
+    wait_until(lambda: "is recording" in singer.log_path.read_text(), "ann to sing")
+    sound_server.send_signal(signal.SIGSTOP)
+    assert singer.wait(DEFAULT_TIMEOUT_S) == 1
+    assert "no microphone input" in singer.log_path.read_text()
+    room.send_command("stop")
+    assert not room.wait_for_take()["is_complete"]
+
+
+def test_last_of_many_quickly_chosen_songs_is_loaded(sandbox, room):
+    start_singer(sandbox, room, "silence")
+    choose_noise_song(sandbox, room, seed=1)
+    song = room.api.call("GET", room.path)["song"]
+    for index in range(14):
+        room.send_command("set_song", song={**song, "id": f"missing-{index}"})
+    room.send_command("set_song", song=song)
+    wait_until(lambda: room.find_member("ann").get("is_ready"), "ann to load the last song")

@@ -46,6 +46,10 @@ const MESSAGES = [
     /real sample rate/,
     "This device could not keep up with the sound, so your voice may have gaps or be off the beat. Close other apps before you sing again.",
   ],
+  [
+    /frames were not captured/,
+    "Your microphone or sound stopped during a song, so a part of your voice is missing from that recording.",
+  ],
   [/^rate_limited/, "That was too fast. Wait a moment, and try again."],
   [/^unavailable|^no_capacity/, UNREACHABLE],
   [/^unknown_outcome/, "The server did not confirm that. Check your connection."],

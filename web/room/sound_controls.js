@@ -10,12 +10,20 @@ function describeTiming({ timing }) {
 }
 
 /** @param {Status} status */
-function findSoundWarning({ timing, leak, spool }) {
+function findSoundWarning({ timing, leak, spool, microphoneError }) {
+  if (microphoneError)
+    return "Your microphone has stopped, so nobody hears you and nothing is recorded. Check that it is connected, allowed for this site, and not used by a call.";
   if (leak.isDetected)
     return "Your microphone hears your speaker, so the others hear an echo. Please put on headphones.";
   if (timing.reason === "underrun" || timing.reason === "device_changed")
     return "Your sound was interrupted, so your voice may be off the beat. See Timing below.";
   return spool.storageError ? "Keep this tab open until the recording is saved." : "";
+}
+
+/** The client reopens the microphone by itself once the page has the permission. */
+async function requestMicrophonePermission() {
+  const stream = await navigator.mediaDevices.getUserMedia({ audio: true });
+  for (const track of stream.getTracks()) track.stop();
 }
 
 /** The member's own mute and timing. */
@@ -33,6 +41,7 @@ export class SoundControls {
     setAction("#mute", () => this.#toggleMute());
     setAction("#calibrate", () => this.#calibrate());
     setAction("#resume-audio", () => client.audioContext.resume());
+    setAction("#allow-microphone", requestMicrophonePermission);
     const slider = getInput("#offset");
     slider.oninput = () => client.setTimingOffset(slider.valueAsNumber);
     if (slider.valueAsNumber !== 0) client.setTimingOffset(slider.valueAsNumber);
@@ -48,6 +57,7 @@ export class SoundControls {
     setVisible({
       "#sound-warning": warning !== "",
       "#resume-audio": this.#client.audioContext.state !== "running",
+      "#allow-microphone": status.microphoneError !== null,
     });
   }
 

@@ -6,6 +6,7 @@
 #include "client/callback_clock.h"
 #include "client/capi/wakeup_pipe.h"
 #include "client/echo/monitored_path.h"
+#include "client/session/join_policy.h"
 #include "platform/client_sockets.h"
 
 namespace cuckoo::cli {
@@ -51,6 +52,7 @@ class DeviceSinger final : public client::ClientObserver {
   void join_room(const PerformanceOptions& options) {
     socket_ = platform::create_client_sockets(
         loop_, [this](const SocketAddress& source, ByteSpan datagram) {
+          path_.exchange_with(*client_, loop_.now());
           client_->get_session().receive_datagram(source, datagram);
           path_.exchange_with(*client_, loop_.now());
         });
@@ -84,7 +86,7 @@ class DeviceSinger final : public client::ClientObserver {
 
   void poll_device() {
     if (client_) path_.exchange_with(*client_, loop_.now());
-    monitored_path_.poll(client_ ? &*client_ : nullptr);
+    monitored_path_.poll(client_ ? &*client_ : nullptr, loop_.now());
     log_echo_changes();
     if (status_ && !is_leaving_) {
       status_ = device_->maintain_stream(loop_.now());
@@ -126,8 +128,7 @@ class DeviceSinger final : public client::ClientObserver {
       if (status) break;
       log_warning("cannot load song {}: {}; --backing plays a file instead", quote_text(song.id()),
                   status.error().message);
-      if (!status.has_error(ErrorCode::kUnavailable) &&
-          !status.has_error(ErrorCode::kUnknownOutcome))
+      if (!session::is_transient(status.error()) && !status.has_error(ErrorCode::kRateLimited))
         co_return;
       co_await loop_.sleep_for(kSongRetryDelay);
       if (song_number != song_count_) co_return;

@@ -35,22 +35,32 @@ Status RoomBacking::load_file(const std::string& path, double offset_ms) {
 
 Future<Status> RoomBacking::load_song(pb::Song song) {
   if (uses_file_) co_return Status();
+  // A member that regains its seat in mid-song keeps its track.
+  if (song.id() == loaded_song_.id() && song.track_hash() == loaded_song_.track_hash() &&
+      !song.id().empty())
+    co_return Status();
   const uint64_t load_number = ++load_count_;
+  const Error outdated_error{ErrorCode::kConflict, "the song has changed"};
+  loaded_song_.Clear();
   set_track({});
+  if (song.id().empty()) co_return Status();
   const std::string path = "/v1/member/songs/" + api::percent_encode(song.id());
   const http::Request song_request{.target = path};
   const Result<api::StoredSong> stored = co_await pool_.call_api<api::StoredSong>(song_request);
   if (!stored) co_return stored.error();
+  if (load_number != load_count_) co_return outdated_error;
   if (stored->track_hash() != song.track_hash())
     co_return Error{ErrorCode::kNotFound, "the stored song has another track_hash"};
   const http::Request track_request{.target = path + "/track"};
   Result<http::Response> track = co_await pool_.send_request(track_request, kTrackDownloadPolicy);
   if (!track) co_return track.error();
+  if (load_number != load_count_) co_return outdated_error;
   auto decoding = decode_track(std::move(track->body));
   Result<Track> decoded = co_await decoding;
   if (!decoded) co_return decoded.error();
-  if (load_number != load_count_) co_return Error{ErrorCode::kConflict, "the song has changed"};
+  if (load_number != load_count_) co_return outdated_error;
   set_track(std::move(*decoded));
+  loaded_song_ = std::move(song);
   co_return Status();
 }
 

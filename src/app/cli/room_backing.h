@@ -52,6 +52,7 @@ class RoomBacking final : public client::BackingTrack {
   api_client::CoordinatorPool pool_;
   bool uses_file_ = false;
   uint64_t load_count_ = 0;
+  pb::Song loaded_song_;
   Channel mid_channel_;
   Channel side_channel_;
   std::jthread decoder_;

@@ -7,16 +7,33 @@
 #include <unistd.h>
 
 #include <atomic>
+#include <future>
+#include <mutex>
 
 #include "base/log.h"
 #include "base/text.h"
 #include "client/device_buffer_size.h"
 #include "platform/files.h"
+#include "platform/parallel.h"
 
 namespace cuckoo::cli {
 namespace {
 
 constexpr int kDeviceBlockSamples = 240;
+/// Counts calls of maintain_stream() and not time, because the whole process can be suspended.
+constexpr int kMaxPollsWithoutCallback = 100;
+constexpr Duration kTerminationTimeout = 2s;
+
+/// What the audio thread uses. It outlives the device if PortAudio does not terminate.
+struct StreamState {
+  /// Held during a callback. Only the device's destructor contends for it.
+  std::mutex mutex;
+  /// Empty once the device is destroyed.
+  SoundDevice::Callback callback;
+  client::DeviceLatency latency;
+  std::atomic<int> underrun_count = 0;
+  std::atomic<int> idle_poll_count = 0;
+};
 
 Status convert_portaudio_error(PaError error) {
   if (error == paNoError) return {};
@@ -52,9 +69,26 @@ Result<PaStreamParameters> find_sound_device(const std::string& name, bool is_in
 
 class PortAudioDevice final : public SoundDevice {
  public:
-  explicit PortAudioDevice(Callback callback) : callback_(std::move(callback)) {}
-  /// Also closes the stream.
-  ~PortAudioDevice() override { Pa_Terminate(); }
+  explicit PortAudioDevice(Callback callback) { state_->callback = std::move(callback); }
+
+  /// Pa_Terminate() closes the stream, and blocks for as long as the sound server is frozen.
+  ~PortAudioDevice() override {
+    {
+      const std::lock_guard lock(state_->mutex);
+      state_->callback = nullptr;
+    }
+    const auto termination = std::make_shared<std::promise<void>>();
+    const std::future<void> result = termination->get_future();
+    std::jthread thread = platform::try_start_thread([termination, state = state_] {
+      Pa_Terminate();
+      termination->set_value();
+    });
+    if (!thread.joinable()) {
+      Pa_Terminate();
+    } else if (result.wait_for(kTerminationTimeout) == std::future_status::timeout) {
+      thread.detach();
+    }
+  }
 
   Status open_devices(const std::string& microphone_name, const std::string& speaker_name) {
     if (Status status = convert_portaudio_error(initialize_portaudio()); !status) return status;
@@ -70,45 +104,52 @@ class PortAudioDevice final : public SoundDevice {
   Status maintain_stream(Time now) override {
     if (Pa_IsStreamActive(stream_) != 1)
       return Error{ErrorCode::kUnavailable, "the sound device has stopped"};
-    if (!buffer_size_.record_underruns(now, underrun_count_.exchange(0))) return {};
+    if (++state_->idle_poll_count > kMaxPollsWithoutCallback)
+      return Error{ErrorCode::kUnavailable, "the sound device has delivered no audio for 10 s"};
+    if (!buffer_size_.record_underruns(now, state_->underrun_count.exchange(0))) return {};
     log_warning("the sound device has underruns, so its buffers grow to {:.0f} ms",
                 to_milliseconds(buffer_size_.get_duration()));
     Pa_CloseStream(std::exchange(stream_, nullptr));
-    underrun_count_ = 0;
+    state_->underrun_count = 0;
     return start_stream();
   }
 
  private:
   Status start_stream() {
     input_.suggestedLatency = output_.suggestedLatency = to_seconds(buffer_size_.get_duration());
-    const PaError error = Pa_OpenStream(&stream_, &input_, &output_, kSampleRate,
-                                        kDeviceBlockSamples, paNoFlag, process_buffers, this);
+    const PaError error =
+        Pa_OpenStream(&stream_, &input_, &output_, kSampleRate, kDeviceBlockSamples, paNoFlag,
+                      process_buffers, state_.get());
     if (error != paNoError) return convert_portaudio_error(error);
     if (Pa_GetHostApiInfo(Pa_GetDeviceInfo(output_.device)->hostApi)->type == paALSA)
       PaAlsa_EnableRealtimeScheduling(stream_, 1);
     const PaStreamInfo& stream = *Pa_GetStreamInfo(stream_);
-    latency_ = {from_milliseconds(1000 * stream.inputLatency),
-                from_milliseconds(1000 * stream.outputLatency)};
+    state_->latency = {from_milliseconds(1000 * stream.inputLatency),
+                       from_milliseconds(1000 * stream.outputLatency)};
     return convert_portaudio_error(Pa_StartStream(stream_));
   }
 
   static int process_buffers(const void* input, void* output, size_t sample_count,
                              const PaStreamCallbackTimeInfo* /*time*/, PaStreamCallbackFlags flags,
                              void* user_data) {
-    auto& device = *static_cast<PortAudioDevice*>(user_data);
-    if ((flags & (paOutputUnderflow | paInputOverflow)) != 0) ++device.underrun_count_;
-    device.callback_(device.latency_, {static_cast<const float*>(input), sample_count},
-                     {static_cast<float*>(output), 2 * sample_count});
+    auto& state = *static_cast<StreamState*>(user_data);
+    const std::unique_lock lock(state.mutex, std::try_to_lock);
+    if (!lock || !state.callback) {
+      std::fill_n(static_cast<float*>(output), 2 * sample_count, 0.0F);
+      return paContinue;
+    }
+    state.idle_poll_count = 0;
+    if ((flags & (paOutputUnderflow | paInputOverflow)) != 0) ++state.underrun_count;
+    state.callback(state.latency, {static_cast<const float*>(input), sample_count},
+                   {static_cast<float*>(output), 2 * sample_count});
     return paContinue;
   }
 
-  Callback callback_;
+  const std::shared_ptr<StreamState> state_ = std::make_shared<StreamState>();
   PaStreamParameters input_{};
   PaStreamParameters output_{};
   PaStream* stream_ = nullptr;
   client::DeviceBufferSize buffer_size_;
-  std::atomic<int> underrun_count_ = 0;
-  client::DeviceLatency latency_;
 };
 
 }  // namespace

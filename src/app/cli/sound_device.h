@@ -15,10 +15,10 @@ class SoundDevice {
   using Callback = std::function<void(client::DeviceLatency reported_latency,
                                       std::span<const float> input, std::span<float> output)>;
 
-  /// Returns once no callback is running.
+  /// Returns once no callback is running, and waits for the sound server for at most 2 s.
   virtual ~SoundDevice() = default;
-  /// Call this periodically. Reopens the stream with larger buffers after repeated underruns. Fails
-  /// once the stream has, as when the device is unplugged.
+  /// Call this every 100 ms. Reopens the stream with larger buffers after repeated underruns. Fails
+  /// once the stream has, as when the device is unplugged, or after 10 s without a callback.
   virtual Status maintain_stream(Time now) = 0;
 };
 

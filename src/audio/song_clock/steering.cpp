@@ -27,6 +27,7 @@ constexpr double kLeadSettlingSamples = to_samples(1s);
 constexpr double kClockStepSamples = to_samples(100ms);
 constexpr double kTalkJumpSamples = to_samples(40ms);
 constexpr double kSettlingJumpSamples = to_samples(15ms);
+constexpr double kExtraSamplesJumpSamples = to_samples(15ms);
 constexpr double kLatencyJumpSamples = to_samples(5ms);
 constexpr double kSegmentJumpSamples = to_samples(1ms);
 
@@ -46,10 +47,9 @@ Steering::Steering(const SteeringInput& input, bool resamples)
       drift_origin_(input),
       map_(input.index, input.clock_position + lead_samples_) {}
 
-void Steering::update_map(const SteeringInput& input, const Timeline& timeline) {
+double Steering::update_map(const SteeringInput& input, const Timeline& timeline) {
   const double interval = has_dropped_samples_ ? kFadeSamples : kSteeringIntervalSamples;
-  if (input.index < map_.get_last_change_index() + interval) return;
-  is_resynchronization_requested_ |= std::exchange(has_dropped_samples_, false);
+  if (input.index < map_.get_last_change_index() + interval) return 0;
   const double position = map_.get_position(input.index);
   const double clock_error = input.clock_position + lead_samples_ - position;
   // A negative deadline relies on excess lead, and could not follow a jump that shed it.
@@ -58,15 +58,20 @@ void Steering::update_map(const SteeringInput& input, const Timeline& timeline) 
                std::min(lead_samples_, input.target_lead_samples - input.deadline_samples));
   const double total_error = input.clock_position + jump_lead - position;
   const bool has_new_latency = std::exchange(is_resynchronization_requested_, false);
+  double min_jump =
+      std::exchange(has_extra_samples_, false) ? kExtraSamplesJumpSamples : kClockStepSamples;
+  if (std::exchange(has_dropped_samples_, false) || has_new_latency) min_jump = kLatencyJumpSamples;
   const bool is_talking = !timeline.get_stamp(get_position_tick(position)).is_recorded();
   if (is_talking) anchor_lead_samples_ = lead_samples_;
   const bool has_just_settled = settling_index_ && input.index >= *settling_index_;
   if (is_talking || has_just_settled) settling_index_.reset();
 
-  if (std::abs(clock_error) > (has_new_latency ? kLatencyJumpSamples : kClockStepSamples)) {
+  if (std::abs(clock_error) > min_jump) {
     map_.add_jump(position + kFadeSamples, clock_error);
     drift_origin_ = input;
-  } else if (jump_at_segment_start(position, total_error, timeline)) {
+    return has_new_latency ? 0 : clock_error;
+  }
+  if (jump_at_segment_start(position, total_error, timeline)) {
     anchor_lead_samples_ = lead_samples_ = jump_lead;
   } else if (is_talking && std::abs(total_error) > kTalkJumpSamples &&
              !timeline.get_stamp(get_position_tick(position + total_error) + 1).is_recorded()) {
@@ -84,6 +89,7 @@ void Steering::update_map(const SteeringInput& input, const Timeline& timeline) 
     map_.set_rate(input.index, resamples_ ? get_steering_rate(clock_error) : 1);
     measure_drift(input);
   }
+  return 0;
 }
 
 // No song position is skipped: the lead grows at the expense of talk, so only at a play command,

@@ -32,13 +32,16 @@ class Steering {
  public:
   Steering(const SteeringInput& input, bool resamples);
 
-  /// Call before each output block.
-  void update_map(const SteeringInput& input, const Timeline& timeline);
+  /// Call before each output block. Returns the distance of a jump that follows a step of the
+  /// device's timing or of the room clock, and otherwise 0.
+  double update_map(const SteeringInput& input, const Timeline& timeline);
   /// Lets the next update jump, after a change of the device's latency.
   void request_resynchronization() { is_resynchronization_requested_ = true; }
   /// Lets the next block jump, after the device has dropped samples. Otherwise this singer's frames
   /// would be late until steering caught up, and the room's deadline would grow to wait for them.
   void report_dropped_samples() { has_dropped_samples_ = true; }
+  /// Lets the next update pause, after the device has delivered samples ahead of its rate.
+  void report_extra_samples() { has_extra_samples_ = true; }
 
   [[nodiscard]] const PositionMap& get_map() const { return map_; }
   /// How much faster than the room clock the sound card has run. For display only.
@@ -51,6 +54,7 @@ class Steering {
   bool resamples_;
   bool is_resynchronization_requested_ = false;
   bool has_dropped_samples_ = false;
+  bool has_extra_samples_ = false;
   int drift_ppm_ = 0;
   double lead_samples_;
   /// The lead at the last jump or play command.

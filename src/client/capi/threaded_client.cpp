@@ -11,7 +11,9 @@
 namespace cuckoo::capi {
 namespace {
 constexpr Duration kDestructionTimeout = 3s;
-}
+/// Exceeds the duration of the largest block.
+constexpr Duration kCallbackTimeout = 500ms;
+}  // namespace
 
 ThreadedClient::ThreadedClient(const CuckooConfig& config)
     : backing_track_(config.read_backing, config.user_data),
@@ -46,6 +48,7 @@ Status ThreadedClient::start_joining(const CuckooConfig& config, const char* spo
       spool::create_spool(loop_, random_, *control_channel_, {.storage = spool_storage_.get()});
   socket_ = platform::create_client_sockets(
       loop_, [this](const SocketAddress& source, ByteSpan datagram) {
+        audio_path_.exchange_with(*client_, loop_.now());
         client_->get_session().receive_datagram(source, datagram);
         audio_path_.exchange_with(*client_, loop_.now());
       });
@@ -68,6 +71,11 @@ void ThreadedClient::submit_captured_frames() {
 void ThreadedClient::exchange_periodically() {
   audio_path_.exchange_with(*client_, loop_.now());
   transport_name_ = client_->get_session().get_transport_name();
+  if (loop_.now() - last_callback_time_.load() > kCallbackTimeout) {
+    const client::Timing& timing = client_->get_timing();
+    const Tick tick = get_tick_at(timing.to_room_time(loop_.now()));
+    if (timing.has_ended || !timing.timeline.get_stamp(tick).is_recorded()) backing_position_ = -1;
+  }
   loop_.schedule_after(100ms, [this] { exchange_periodically(); });
 }
 
@@ -144,8 +152,10 @@ void ThreadedClient::process_audio(int sample_rate_hz, std::span<const float> in
 void ThreadedClient::process_block(client::DeviceLatency latency, std::span<const float> input,
                                    std::span<float> output) {
   std::array<client::SongPosition, 1> positions;
+  const Time now = loop_.now();
+  last_callback_time_ = now;
   const bool has_captured = audio_path_.process_block(
-      callback_clock_.filter_time(loop_.now(), input.size()), latency, input, output, positions);
+      callback_clock_.filter_time(now, input.size()), latency, input, output, positions);
   const client::SongPosition position = audio_path_.get_backing_position();
   backing_position_ = position.is_in_song() ? static_cast<int64_t>(position.samples) : -1;
   if (has_captured) wakeup_pipe_.wake_loop();

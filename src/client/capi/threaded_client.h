@@ -52,6 +52,7 @@ class ThreadedClient {
   auto call_on_network_thread(Function function);
   void submit_captured_frames();
   /// Tells the audio thread of changes that no datagram causes, such as the session's end.
+  /// Clears the backing position of a stopped device once the room has left the song.
   void exchange_periodically();
 
   EventQueue events_;
@@ -60,6 +61,7 @@ class ThreadedClient {
   client::RateConverter rate_converter_;
   std::atomic<Latency> latency_{};
   std::atomic<int64_t> backing_position_ = -1;
+  std::atomic<Time> last_callback_time_{};
   std::atomic<const char*> transport_name_ = nullptr;
   client::CallbackClock callback_clock_;
 

@@ -25,6 +25,8 @@ class EchoMonitor {
 
   void record_frame(const client::CaptureReport& frame);
   void analyze_window(const Window& window);
+  /// The device has stopped, so the newest windows no longer describe it.
+  void expire_windows() { agreeing_count_ = matching_count_ = 0; }
 
   /// Empty unless the newest three windows agree. One could match by chance.
   [[nodiscard]] std::optional<Duration> get_round_trip() const;

@@ -8,6 +8,8 @@ constexpr int kMaxCalibrationWindowCount = 10;
 /// A correction fades the voice for 4 ms, so during a song a smaller error is left as it is.
 constexpr Duration kMinSongCorrection = 2ms;
 constexpr Duration kReverberationTime = 200ms;
+constexpr Duration kWindowTimeout = 750ms;
+constexpr Duration kCalibrationAudioTimeout = 10s;
 
 /// The sum of the gains of the voices that this member hears, or 0 if the room does not hear it.
 float compute_room_gain(const session::Session& session) {
@@ -65,7 +67,7 @@ void MonitoredPath::add_probe(std::span<float> output) {
   }
 }
 
-void MonitoredPath::poll(client::Client* client) {
+void MonitoredPath::poll(client::Client* client, Time now) {
   session::Session* session = client != nullptr ? &client->get_session() : nullptr;
   const pb::RoomState& state =
       session != nullptr ? session->get_room_state() : pb::RoomState::default_instance();
@@ -75,8 +77,20 @@ void MonitoredPath::poll(client::Client* client) {
   while (const Window* window = windows.get_front()) {
     monitor_.analyze_window(*window);
     windows.pop();
+    ++window_count_;
+    last_window_time_ = now;
     adopt_round_trip(is_playing);
     if (calibration_) advance_calibration(is_playing);
+  }
+  if (last_window_time_ && now - *last_window_time_ > kWindowTimeout) {
+    last_window_time_.reset();
+    monitor_.expire_windows();
+  }
+  if (calibration_) {
+    std::optional<Time>& idle_start_time = calibration_->idle_start_time;
+    idle_start_time = idle_start_time.value_or(now);
+    if (now - *idle_start_time > kCalibrationAudioTimeout)
+      finish_calibration(Error{ErrorCode::kConflict, "the sound device has not run for 10 s"});
   }
   for (const Stamp stamp : std::exchange(verified_stamps_, {})) {
     if (session != nullptr) session->mark_timing_verified(stamp);
@@ -105,6 +119,7 @@ Future<Status> MonitoredPath::calibrate() {
 }
 
 void MonitoredPath::advance_calibration(bool is_playing) {
+  calibration_->idle_start_time.reset();
   Status status;
   if (is_playing) {
     status = Error{ErrorCode::kConflict, "a calibration cannot run while a song plays"};
@@ -114,6 +129,10 @@ void MonitoredPath::advance_calibration(bool is_playing) {
                    "the microphone does not hear the output at a constant latency of at most "
                    "1000 ms: raise the volume, or hold a headphone to the microphone"};
   }
+  finish_calibration(status);
+}
+
+void MonitoredPath::finish_calibration(const Status& status) {
   is_probe_enabled_ = false;
   std::exchange(calibration_, {})->result.resolve(status);
 }
@@ -123,6 +142,8 @@ EchoStatus MonitoredPath::get_status() const {
   return {
       .is_timing_verified = monitor_.is_timing_verified(),
       .is_measuring = monitor_.get_round_trip().has_value(),
+      .is_device_running = last_window_time_.has_value(),
+      .window_count = window_count_,
       .latency = choose_latency({reported_input_latency_, reported_output_latency_}),
       .first_unverified_stamp = stamp && stamp->take_number == take_number_ ? stamp : std::nullopt,
       .verified_take_number = verified_take_number_,

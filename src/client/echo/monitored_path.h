@@ -11,6 +11,10 @@ struct EchoStatus {
   bool is_timing_verified = false;
   /// The newest windows gave a round trip.
   bool is_measuring = false;
+  /// False once no window has ended for 0.75 s.
+  bool is_device_running = false;
+  /// Of all analyzed windows.
+  uint32_t window_count = 0;
   /// What the audio thread uses: the last measurement or else the reported latency, and the offset.
   client::DeviceLatency latency;
   /// Of the current take.
@@ -40,9 +44,10 @@ class MonitoredPath {
   void record_frame(const client::CaptureReport& frame) { monitor_.record_frame(frame); }
   /// Network thread: call it after AudioPath::exchange_with(), and at least every 250 ms. `client`
   /// is null outside a room.
-  void poll(client::Client* client);
+  void poll(client::Client* client, Time now);
   /// Network thread: plays noise, which the room does not hear, until the round trip is measured.
-  /// Fails with kNotFound after 2.6 s, and with kConflict during a song or another calibration.
+  /// Fails with kNotFound after 2.6 s, and with kConflict during a song or another calibration, or
+  /// after 10 s without audio.
   Future<Status> calibrate();
   /// Network thread: as of the last poll().
   [[nodiscard]] EchoStatus get_status() const;
@@ -51,6 +56,8 @@ class MonitoredPath {
   struct Calibration {
     Promise<Status> result;
     int window_count = 0;
+    /// Of the first poll() since the start or the last window.
+    std::optional<Time> idle_start_time;
   };
 
   static constexpr Duration kNotMeasured = Duration::min();
@@ -59,6 +66,7 @@ class MonitoredPath {
   void add_probe(std::span<float> output);
   void adopt_round_trip(bool is_playing);
   void advance_calibration(bool is_playing);
+  void finish_calibration(const Status& status);
 
   client::AudioPath& path_;
   EchoRecorder recorder_;
@@ -80,6 +88,9 @@ class MonitoredPath {
   std::vector<Stamp> verified_stamps_;
   EchoMonitor monitor_{[this](Stamp stamp) { verified_stamps_.push_back(stamp); }};
   std::optional<Calibration> calibration_;
+  uint32_t window_count_ = 0;
+  /// Empty while the device is not running.
+  std::optional<Time> last_window_time_;
   uint32_t take_number_ = 0;
   uint32_t verified_take_number_ = 0;
 };

@@ -19,7 +19,7 @@ class MonitoredPathTest : public testing::Test {
       std::array<float, 2 * kBlockSamples> output{};
       path.process_block(time += audio::from_samples(kBlockSamples), {10ms, 40ms}, input, output);
       for (size_t i = 0; i < kBlockSamples; ++i) loop.push_back(gain * output[2 * i]);
-      path.poll(nullptr);
+      path.poll(nullptr, time);
     }
     return *result;
   }
@@ -37,6 +37,21 @@ TEST_F(MonitoredPathTest, UsesTheMeasuredRoundTripPlusTheOffset) {
   EXPECT_NEAR(path.get_status().leak_gain.value(), 0.5, 0.05);
   path.set_timing_offset(-845ms);
   EXPECT_EQ(path.get_status().latency, (client::DeviceLatency{0ms, 30ms}));
+}
+
+TEST_F(MonitoredPathTest, AMeasurementExpiresWhenTheDeviceStops) {
+  ASSERT_TRUE(calibrate_loop(50ms, 0.5));
+  ASSERT_TRUE(path.get_status().is_timing_verified);
+  path.poll(nullptr, time + 800ms);
+  const EchoStatus status = path.get_status();
+  EXPECT_FALSE(status.is_timing_verified || status.is_measuring || status.is_device_running);
+}
+
+TEST_F(MonitoredPathTest, ACalibrationFailsWithoutCallbacks) {
+  Status status;
+  path.calibrate().then([&](const Status& result) { status = result; });
+  for (const Duration elapsed : {0s, 11s}) path.poll(nullptr, time + elapsed);
+  EXPECT_TRUE(status.has_error(ErrorCode::kConflict));
 }
 
 TEST_F(MonitoredPathTest, KeepsTheReportedLatencyWithoutAnEcho) {

@@ -151,6 +151,9 @@ bool MediaChannel::send_frame(Time now, const CapturedFrame& frame) {
 }
 
 void MediaChannel::settle_idle_segments(Time now) {
+  // After a stall of this thread, the frames of that time can still be in the audio thread's queue.
+  const Time previous_time = std::exchange(last_settlement_time_, now);
+  if (now - previous_time > CaptureCursor::kMaxCaptureDelay / 2) now = previous_time;
   const auto room_time = clock_.estimate_room_time(now - CaptureCursor::kMaxCaptureDelay);
   if (capture_.is_capturing(now) || !room_time) return;
   const Stamp stamp = protocol::make_timeline(state_).get_stamp(get_tick_at(*room_time));

@@ -92,6 +92,7 @@ class MediaChannel {
   StreamPolicy streams_;
   MixReceiver mixes_{observer_};
   CaptureCursor capture_;
+  Time last_settlement_time_;
   FrameOutbox outbox_;
   AudioReport audio_report_;
 };

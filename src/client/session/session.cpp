@@ -75,11 +75,19 @@ class RoomSession final : public Session, public std::enable_shared_from_this<Ro
   }
 
   bool declare_unplayed_frame(Stamp stamp) override {
-    if (!is_active() || is_leaving_ || get_member().is_muted() ||
-        capture_gate_.is_past_song_end(stamp) || !recorder_.accepts_stamp(stamp))
-      return false;
+    if (!is_frame_due(stamp)) return false;
     recorder_.add_unplayed_frame(stamp);
     return true;
+  }
+
+  bool declare_missed_frame(Stamp stamp) override {
+    if (!is_frame_due(stamp)) return false;
+    recorder_.add_missed_frame(stamp);
+    return true;
+  }
+
+  void mark_timing_unverified(Stamp stamp) override {
+    if (is_frame_due(stamp)) recorder_.add_unverified_frame(stamp);
   }
 
   void request_levels() override { media_.get_traffic().request_levels(); }
@@ -177,6 +185,13 @@ class RoomSession final : public Session, public std::enable_shared_from_this<Ro
  private:
   [[nodiscard]] bool has_joined() const { return room_.has_joined(); }
   [[nodiscard]] bool is_active() const { return has_joined() && !has_ended_; }
+
+  /// Whether the take expects this member's frame at `stamp`.
+  [[nodiscard]] bool is_frame_due(Stamp stamp) const {
+    return is_active() && !is_leaving_ && !get_member().is_muted() &&
+           !capture_gate_.has_seen_end_of_run() && stamp.is_recorded() &&
+           !capture_gate_.is_past_song_end(stamp) && recorder_.accepts_stamp(stamp);
+  }
 
   /// A later run can declare for this one only with its upload token.
   [[nodiscard]] bool needs_token_first() const {

@@ -143,6 +143,9 @@ class Session {
   /// The singer could not sing `stamp`, because the device's latency kept its backing track from
   /// being played. That makes the stem incomplete. Returns false if no frame was due at `stamp`.
   virtual bool declare_unplayed_frame(Stamp stamp) = 0;
+  /// The device or the client failed to capture `stamp`, which makes the stem incomplete. Returns
+  /// false if no frame was due at `stamp`.
+  virtual bool declare_missed_frame(Stamp stamp) = 0;
   /// The size of the CapturedFrame::reduced_payload that the uplink needs now; 0 for none.
   [[nodiscard]] virtual size_t get_reduced_payload_bytes() const = 0;
   virtual void set_audio_report(const AudioReport& report) = 0;
@@ -154,6 +157,8 @@ class Session {
   virtual void require_timing_verification() = 0;
   /// Call it in stamp order, for submitted frames. Does nothing once the take is declared.
   virtual void mark_timing_verified(Stamp stamp) = 0;
+  /// Call it in stamp order. See CaptureDeclaration::unverified_ranges.
+  virtual void mark_timing_unverified(Stamp stamp) = 0;
 
   /// Assigns command.id if it is 0, and retries. Any error but kUnknownOutcome is a rejection.
   virtual Future<Result<pb::RoomEvent>> send_command(pb::Command command) = 0;

@@ -29,8 +29,12 @@ class TakeRecorder {
   [[nodiscard]] bool accepts_stamp(Stamp stamp) const;
   /// Requires accepts_stamp().
   void add_frame(const CapturedFrame& frame);
-  /// Requires accepts_stamp(), and a recorded stamp.
+  /// All three require accepts_stamp(), and a recorded stamp.
   void add_unplayed_frame(Stamp stamp) { find_take(stamp.take_number)->add_unplayed_frame(); }
+  void add_missed_frame(Stamp stamp) { find_take(stamp.take_number)->add_missed_frame(); }
+  void add_unverified_frame(Stamp stamp) {
+    find_take(stamp.take_number)->add_unverified_frame(stamp);
+  }
   void require_timing_verification() { needs_timing_verification_ = true; }
   void mark_timing_verified(Stamp stamp);
 

@@ -34,6 +34,11 @@ bool has_expired_at(const pb::SpoolCheckpoint& checkpoint, int64_t unix_ms) {
   return checkpoint.captured_unix_ms() < unix_ms - (protocol::kUploadPeriod + 24h) / 1ms;
 }
 
+/// An instance is in one room, and its id is random, so this is unique.
+uint64_t make_take_log_id(uint64_t instance_id, uint32_t take_number) {
+  return instance_id + take_number;
+}
+
 /// Returns null for an ordinary take. UploadingSpool::add_take() chooses the type by the same flag.
 std::shared_ptr<UnknownTakes> as_unknown_takes(const std::shared_ptr<SpooledTake>& take) {
   if (!take->get_checkpoint().is_for_unknown_takes()) return nullptr;
@@ -58,6 +63,8 @@ class UploadingSpool final : public Spool, public std::enable_shared_from_this<U
       return;
     }
     for (auto& [log_id, recovered] : logs) {
+      if (recovered.checkpoint && recovered.read_status)
+        report_unlogged_takes(*recovered.checkpoint, logs);
       FrameObserver* const observer =
           recovered.checkpoint && options.find_recovery_observer
               ? options.find_recovery_observer(recovered.checkpoint->declaration().instance_id())
@@ -75,7 +82,9 @@ class UploadingSpool final : public Spool, public std::enable_shared_from_this<U
 
   std::shared_ptr<SpooledTake> open_take(TakeId take_id, uint64_t instance_id,
                                          const std::string& upload_token) override {
-    return start_log(make_checkpoint(take_id, instance_id, upload_token));
+    auto take = start_log(make_checkpoint(take_id, instance_id, upload_token));
+    update_unlogged_takes();
+    return take;
   }
 
   std::shared_ptr<UnknownTakes> open_unknown_takes(TakeId after, uint64_t instance_id,
@@ -112,8 +121,9 @@ class UploadingSpool final : public Spool, public std::enable_shared_from_this<U
   }
 
   void write_checkpoints() override {
+    update_unlogged_takes();
     for (const Entry& entry : entries_) entry.take->write_checkpoint(scheduler_.get_wall_time());
-    std::erase_if(entries_, [](const Entry& entry) { return entry.take->is_finished(); });
+    std::erase_if(entries_, [](const Entry& entry) { return entry.take->is_removable(); });
   }
 
   void close_logs() override {
@@ -131,6 +141,7 @@ class UploadingSpool final : public Spool, public std::enable_shared_from_this<U
     for (const Entry& entry : entries_) {
       status.unsaved_count += entry.take->get_unsaved_count();
       const auto run = as_unknown_takes(entry.take);
+      if (status.storage_status && !run) status.storage_status = entry.take->get_storage_status();
       const bool is_placeholder = run && (!run->is_closed() || run->is_awaiting_seat_loss());
       if (!entry.take->is_finished() && !is_placeholder && !is_deferred(entry))
         ++status.pending_take_count;
@@ -158,6 +169,38 @@ class UploadingSpool final : public Spool, public std::enable_shared_from_this<U
     return entries_.back().take;
   }
 
+  /// A full disk can refuse a take's new file and still accept appends to the log of unknown takes,
+  /// so that log names each take of its run until the take's own log is on the disk.
+  void update_unlogged_takes() {
+    if (!space_) return;
+    for (const Entry& run_entry : entries_) {
+      const pb::SpoolCheckpoint& run = run_entry.take->get_checkpoint();
+      if (!run.is_for_unknown_takes() || run.end_take_number() != 0 ||
+          run_entry.take->is_recovered())
+        continue;
+      std::vector<uint32_t> take_numbers;
+      for (const Entry& entry : entries_) {
+        const pb::SpoolCheckpoint& checkpoint = entry.take->get_checkpoint();
+        const bool may_have_frames =
+            !entry.take->is_closed() || checkpoint.captured_frame_count() > 0;
+        if (!checkpoint.is_for_unknown_takes() && may_have_frames && !entry.take->is_finished() &&
+            !entry.take->has_synced_log() &&
+            checkpoint.declaration().instance_id() == run.declaration().instance_id())
+          take_numbers.push_back(checkpoint.take_number());
+      }
+      run_entry.take->set_unlogged_takes(take_numbers);
+    }
+  }
+
+  void report_unlogged_takes(const pb::SpoolCheckpoint& run,
+                             const std::map<uint64_t, RecoveredLog>& logs) {
+    for (const uint32_t take_number : run.unlogged_take_numbers()) {
+      const auto log = logs.find(make_take_log_id(run.declaration().instance_id(), take_number));
+      if (log == logs.end() || (!log->second.checkpoint && log->second.read_status))
+        totals_.record_unknown_end({run.room_id(), take_number});
+    }
+  }
+
   /// Returns null if nothing can be uploaded.
   std::shared_ptr<SpooledTake> recover_log(uint64_t log_id, RecoveredLog& recovered) {
     auto log = std::make_shared<TakeLog>(*space_, log_id, &recovered);
@@ -171,6 +214,7 @@ class UploadingSpool final : public Spool, public std::enable_shared_from_this<U
       log->remove_files();
       return nullptr;
     }
+    recovered.checkpoint->clear_unlogged_take_numbers();
     auto take = add_take(*recovered.checkpoint, std::move(log));
     take->recover_frames(std::move(recovered.payloads), recovered.is_end_known(),
                          recovered.exit_slot);
@@ -208,11 +252,10 @@ class UploadingSpool final : public Spool, public std::enable_shared_from_this<U
   }
 
   std::shared_ptr<SpooledTake> start_log(pb::SpoolCheckpoint checkpoint) {
-    // An instance is in one room, and its id is random, so this is unique.
     const uint64_t instance_id = checkpoint.declaration().instance_id();
     const uint64_t log_id = checkpoint.is_for_unknown_takes()
                                 ? instance_id - checkpoint.end_take_number()
-                                : instance_id + checkpoint.take_number();
+                                : make_take_log_id(instance_id, checkpoint.take_number());
     auto take = add_take(std::move(checkpoint),
                          space_ ? std::make_shared<TakeLog>(*space_, log_id) : nullptr);
     take->write_checkpoint(scheduler_.get_wall_time());

@@ -557,6 +557,49 @@ TEST_F(SpoolTest, DeclaresUnknownTakesAfterAKillAndAnOrderlyReboot) {
   EXPECT_TRUE(is_stem_complete());
 }
 
+TEST_F(SpoolTest, ATakeWhoseLogCannotBeCreatedIsReportedAsUnknown) {
+  for (const bool has_run_ended : {false, true}) {
+    launch_app();
+    const auto run = spool->open_unknown_takes({kTakeId.room_id, 1}, 99, "token");
+    storage.has_free_inodes = false;
+    take = spool->open_take(kTakeId, 99, "token");
+    run->exclude_known_takes(kTakeId.number, process.get_wall_time());
+    capture_frames(100);
+    if (has_run_ended) {
+      run->exclude_all_takes();
+      spool->close_logs();
+    }
+    storage.has_free_inodes = true;
+    launch_app();
+    EXPECT_TRUE(wait_for_uploads().totals.loss.has_error(ErrorCode::kUnknownOutcome));
+    EXPECT_EQ(declaration.version(), 0);
+  }
+}
+
+TEST_F(SpoolTest, ASavedTakeThatNeverHadALogIsNoLoss) {
+  launch_app();
+  const auto run = spool->open_unknown_takes({kTakeId.room_id, 1}, 99, "token");
+  storage.has_free_inodes = false;
+  take = spool->open_take(kTakeId, 99, "token");
+  run->exclude_known_takes(kTakeId.number, process.get_wall_time());
+  capture_frames(100);
+  release_whole_take();
+  world.run_for(5s);
+  storage.has_free_inodes = true;
+  launch_app();
+  EXPECT_TRUE(wait_for_uploads().totals.loss);
+  EXPECT_TRUE(is_stem_complete());
+}
+
+TEST_F(SpoolTest, TheStorageStatusShowsAStalledDiskWithoutAVolatileCopy) {
+  storage.is_full = true;
+  delay_disk_results(3s);
+  begin_take();
+  capture_frames(100);
+  EXPECT_THAT(spool->get_status().storage_status.error().message,
+              testing::HasSubstr("does not respond"));
+}
+
 TEST_F(SpoolTest, AnExitRecordDeclaresNothingIfTheDiskLacksFrames) {
   for (const uint32_t lost_count :
        {1U, kExitRecordSlots - 1, kExitRecordSlots, 2 * kExitRecordSlots}) {

@@ -80,11 +80,14 @@ bool SpooledTake::is_muted(Stamp stamp) const {
   return contains_stamp(checkpoint_.muted_ranges(), stamp);
 }
 
+Status SpooledTake::get_storage_status() const {
+  if (!log_ || is_recovered_ || (is_closed_ && frames_.is_empty())) return {};
+  return log_->check_durability();
+}
+
 void SpooledTake::check_durability() {
-  if (!log_ || is_recovered_ || (is_closed_ && frames_.is_empty()) || observer_ == nullptr ||
-      has_reported_spool_error_)
-    return;
-  const Status status = log_->check_durability();
+  if (observer_ == nullptr || has_reported_spool_error_) return;
+  const Status status = get_storage_status();
   if (status) return;
   has_reported_spool_error_ = true;
   observer_->on_spool_error(
@@ -139,6 +142,13 @@ void SpooledTake::add_unplayed_frame() {
   if (declaration.unplayed_frame_count() == 1) force_checkpoint();
 }
 
+void SpooledTake::add_missed_frame() {
+  pb::CaptureDeclaration& declaration = *checkpoint_.mutable_declaration();
+  declaration.set_missed_frame_count(declaration.missed_frame_count() + 1);
+  has_changed_ = true;
+  if (declaration.missed_frame_count() == 1) force_checkpoint();
+}
+
 void SpooledTake::require_timing_verification() {
   checkpoint_.mutable_declaration()->set_needs_timing_verification(true);
   has_changed_ = true;
@@ -147,6 +157,11 @@ void SpooledTake::require_timing_verification() {
 
 void SpooledTake::add_verified_frame(Stamp stamp) {
   protocol::add_verified_frame(*checkpoint_.mutable_declaration(), stamp);
+  has_changed_ = true;
+}
+
+void SpooledTake::add_unverified_frame(Stamp stamp) {
+  protocol::add_unverified_frame(*checkpoint_.mutable_declaration(), stamp);
   has_changed_ = true;
 }
 
@@ -254,6 +269,12 @@ void SpooledTake::abandon_upload(const pb::UploadRequest& request, std::string_v
   remove_settled_frames();
 }
 
+void SpooledTake::set_unlogged_takes(const std::vector<uint32_t>& take_numbers) {
+  if (std::ranges::equal(take_numbers, checkpoint_.unlogged_take_numbers())) return;
+  checkpoint_.mutable_unlogged_take_numbers()->Assign(take_numbers.begin(), take_numbers.end());
+  has_changed_ = true;
+}
+
 void SpooledTake::write_checkpoint(WallTime now) {
   if (!is_closed_ && !checkpoint_.is_final()) checkpoint_.set_captured_unix_ms(to_unix_ms(now));
   if (!log_) return;
@@ -261,7 +282,7 @@ void SpooledTake::write_checkpoint(WallTime now) {
   if (has_changed_) update_checkpoint();
   // For a finished take too: after a kill between two removals, the rest must show no loss.
   log_->append_checkpoint(frames_.get_frames(), checkpoint_, std::exchange(has_changed_, false));
-  if (is_finished()) std::exchange(log_, nullptr)->remove_files();
+  if (is_removable()) std::exchange(log_, nullptr)->remove_files();
 }
 
 void SpooledTake::force_checkpoint() {

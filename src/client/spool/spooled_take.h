@@ -28,9 +28,12 @@ class SpooledTake {
   void add_frame(Stamp stamp, ByteSpan payload);
   /// Requires !is_closed(). See CaptureDeclaration::unplayed_frame_count.
   void add_unplayed_frame();
-  /// Both require !is_closed(). See CaptureDeclaration::needs_timing_verification.
+  /// Requires !is_closed(). See CaptureDeclaration::missed_frame_count.
+  void add_missed_frame();
+  /// All three require !is_closed(). See CaptureDeclaration::needs_timing_verification.
   void require_timing_verification();
   void add_verified_frame(Stamp stamp);
+  void add_unverified_frame(Stamp stamp);
   /// Makes the declaration final.
   void close_take();
   /// A mixer has saved the frame, or with a declaration's stamp, the declaration.
@@ -53,6 +56,13 @@ class SpooledTake {
     return is_closed_ && frames_.is_empty() && !needs_declaration() &&
            checkpoint_.missing_ranges().empty();
   }
+  /// A later run needs nothing of the log.
+  [[nodiscard]] bool is_removable() const {
+    return is_finished() && checkpoint_.unlogged_take_numbers().empty();
+  }
+  [[nodiscard]] bool has_synced_log() const { return log_ && log_->has_synced_checkpoint(); }
+  /// An error while a kill would lose frames of this run.
+  [[nodiscard]] Status get_storage_status() const;
   [[nodiscard]] size_t get_unsaved_count() const { return frames_.get_unsaved_count(); }
 
   [[nodiscard]] bool needs_upload() const {
@@ -67,7 +77,9 @@ class SpooledTake {
   /// Tells the observer, once, that the servers do not find the take. The frames are kept.
   void report_not_found(const Error& error);
 
-  /// Does nothing if the log is up to date. Removes the log of a finished take.
+  /// See SpoolCheckpoint::unlogged_take_numbers.
+  void set_unlogged_takes(const std::vector<uint32_t>& take_numbers);
+  /// Does nothing if the log is up to date. Removes the log if is_removable().
   void write_checkpoint(WallTime now);
   /// Adds what the next frame will touch.
   void list_working_set(WorkingSet& working_set) const;

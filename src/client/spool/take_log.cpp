@@ -76,6 +76,9 @@ class LogCopy : public std::enable_shared_from_this<LogCopy> {
   [[nodiscard]] bool has_failed() const { return first_retry_index_.has_value(); }
   /// A recovery from intact files reaches at least this position.
   [[nodiscard]] uint64_t get_synced_position() const { return synced_position_.value_or(0); }
+  [[nodiscard]] bool has_synced_checkpoint() const {
+    return last_checkpoint_append_.position.has_value();
+  }
   [[nodiscard]] bool is_end_synced() const { return last_checkpoint_append_.is_final; }
   /// Forgets every file, and appends the names to `names`.
   void release_files(std::vector<std::string>& names);
@@ -354,6 +357,8 @@ void TakeLog::remove_exit_record() {
   space_.used_bytes -= kExitRecordBytes;
   space_.storage.remove_file(exit_record_name_);
 }
+
+bool TakeLog::has_synced_checkpoint() const { return disk_copy_->has_synced_checkpoint(); }
 
 Status TakeLog::check_durability() const {
   if (!volatile_copy_->is_behind()) return {};

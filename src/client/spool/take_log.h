@@ -42,6 +42,8 @@ class TakeLog {
   void force_checkpoint(const std::deque<PendingFrame>& frames,
                         const pb::SpoolCheckpoint& checkpoint);
   void remove_files();
+  /// True once a checkpoint of this run is on the disk.
+  [[nodiscard]] bool has_synced_checkpoint() const;
   /// An error while neither copy keeps up, so that a kill would lose the newest frames.
   [[nodiscard]] Status check_durability() const;
 

@@ -13,6 +13,6 @@ if(EMSCRIPTEN)
   target_link_libraries(cuckoo PRIVATE cuckoo_api_client cuckoo_echo)
   target_link_options(cuckoo PRIVATE
     --no-entry --oformat=bare -Wno-experimental -sFILESYSTEM=0 -sSTACK_SIZE=1MB -sIMPORTED_MEMORY
-    -sINITIAL_MEMORY=16MB -sALLOW_MEMORY_GROWTH -sMAXIMUM_MEMORY=256MB
+    -sINITIAL_MEMORY=16MB -sALLOW_MEMORY_GROWTH -sMAXIMUM_MEMORY=1GB
     -Wl,--export=__wasm_init_tls,--export=_emscripten_stack_restore)
 endif()

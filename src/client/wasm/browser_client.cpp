@@ -19,6 +19,8 @@ Json encode_echo_status(const echo::EchoStatus& status) {
   const std::optional<Stamp> stamp = status.first_unverified_stamp;
   return {{"isVerified", status.is_timing_verified},
           {"isMeasuring", status.is_measuring},
+          {"isDeviceRunning", status.is_device_running},
+          {"windowCount", status.window_count},
           {"inputLatencyMs", to_milliseconds(status.latency.input)},
           {"outputLatencyMs", to_milliseconds(status.latency.output)},
           {"unverifiedFromMs",
@@ -37,6 +39,7 @@ void BrowserClient::receive_message(HostMessage message) {
   const Json& fields = message.fields;
   const std::string type = fields.at("type");
   if (type == "reply") {
+    exchange_audio();
     loop_.receive_reply(std::move(message));
   } else if (type == "recoveredFile") {
     storage_.add_recovered_file(
@@ -70,15 +73,23 @@ void BrowserClient::receive_message(HostMessage message) {
 }
 
 void BrowserClient::receive_datagram(ByteSpan datagram) {
+  exchange_audio();
   if (client_) client_->get_session().receive_datagram({}, datagram);
 }
 
 Time BrowserClient::poll() {
+  if (audio_) {
+    const Duration delay = audio_->get_clock().observe_progress([this] { return loop_.now(); });
+    max_callback_delay_ = std::max(max_callback_delay_, delay);
+  }
   loop_.run_due_timers();
-  const std::optional<Time> next_frame_time =
-      client_ ? audio_->get_path().exchange_with(*client_, loop_.now()) : std::nullopt;
-  if (audio_) audio_->get_monitored_path().poll(client_ ? &*client_ : nullptr);
+  const std::optional<Time> next_frame_time = exchange_audio();
+  if (audio_) audio_->get_monitored_path().poll(client_ ? &*client_ : nullptr, loop_.now());
   return std::min(loop_.get_next_timer_time(), next_frame_time.value_or(Time::max()));
+}
+
+std::optional<Time> BrowserClient::exchange_audio() {
+  return client_ ? audio_->get_path().exchange_with(*client_, loop_.now()) : std::nullopt;
 }
 
 void BrowserClient::start_spool(const Json& fields) {
@@ -86,8 +97,7 @@ void BrowserClient::start_spool(const Json& fields) {
   audio_.emplace(fields.at("sampleRateHz").get<int>(), static_cast<ClientObserver&>(*this));
   upload_channel_ = api_client::create_control_channel(loop_, http_client_, coordinators_,
                                                        std::to_string(random_()));
-  spool_ = spool::create_spool(loop_, random_, *upload_channel_,
-                               {.storage = fields.at("hasStorage") ? &storage_ : nullptr});
+  spool_ = spool::create_spool(loop_, random_, *upload_channel_, {.storage = &storage_});
   post_status_periodically();
 }
 
@@ -145,6 +155,7 @@ void BrowserClient::post_status() {
   post_to_host({{"type", "status"},
                 {"seatLevelsDb", seat_levels_db},
                 {"link", link},
+                {"callbackDelayMs", to_milliseconds(std::exchange(max_callback_delay_, {}))},
                 {"echo", encode_echo_status(audio_->get_monitored_path().get_status())},
                 {"spool",
                  {{"savedFrameCount", spool.totals.saved_count},

@@ -19,6 +19,8 @@ class BrowserClient final : private client::ClientObserver {
   WorkletAudio& get_audio() { return *audio_; }
 
  private:
+  /// Returns when the next captured frame is due, if there is one.
+  std::optional<Time> exchange_audio();
   void start_spool(const Json& fields);
   void join_room(const std::string& ticket);
   void send_command(const Json& fields);
@@ -52,6 +54,8 @@ class BrowserClient final : private client::ClientObserver {
   std::optional<WorkletAudio> audio_;
   std::optional<client::Client> client_;
   std::optional<session::ClockSample> clock_sample_;
+  /// Since the last status. See ObservedClock::observe_progress().
+  Duration max_callback_delay_{};
 };
 
 }  // namespace cuckoo::wasm

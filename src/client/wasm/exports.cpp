@@ -38,6 +38,9 @@ void CUCKOO_WASM_EXPORT(receive_datagram)() {
   browser_client->receive_datagram(as_byte_span(host_input));
 }
 
+/// The worklet passes a mute on only while it runs.
+void CUCKOO_WASM_EXPORT(record_mute)() { browser_client->get_audio().get_path().record_mute(); }
+
 /// Returns the monotonic time of the next call.
 double CUCKOO_WASM_EXPORT(poll_client)() {
   return to_milliseconds(browser_client->poll().time_since_epoch());
@@ -59,13 +62,12 @@ float* CUCKOO_WASM_EXPORT(get_audio_output)() {
   return browser_client->get_audio().get_buffers().output.data();
 }
 
-bool CUCKOO_WASM_EXPORT(process_audio)(double monotonic_ms, double input_latency_ms,
-                                       double output_latency_ms, bool is_muted,
-                                       size_t sample_count) {
+bool CUCKOO_WASM_EXPORT(process_audio)(double input_latency_ms, double output_latency_ms,
+                                       bool is_muted, bool has_microphone, size_t sample_count) {
   WorkletAudio& audio = browser_client->get_audio();
   audio.get_path().set_muted(is_muted);
+  audio.get_path().set_has_microphone(has_microphone);
   return audio.process_buffers(
-      Time(from_milliseconds(monotonic_ms)),
       {from_milliseconds(input_latency_ms), from_milliseconds(output_latency_ms)}, sample_count);
 }
 

@@ -15,7 +15,7 @@ WorkletAudio::WorkletAudio(int sample_rate_hz, client::ClientObserver& observer)
   CUCKOO_CHECK(client::is_supported_format(sample_rate_hz, 2));
 }
 
-bool WorkletAudio::process_buffers(Time now, client::DeviceLatency latency, size_t sample_count) {
+bool WorkletAudio::process_buffers(client::DeviceLatency latency, size_t sample_count) {
   CUCKOO_CHECK(sample_count > 0 && sample_count <= buffers_.input.size());
   const std::span<const float> input = std::span(buffers_.input).first(sample_count);
   const std::span<float> output = std::span(buffers_.output).first(2 * sample_count);
@@ -23,16 +23,15 @@ bool WorkletAudio::process_buffers(Time now, client::DeviceLatency latency, size
   const auto process_block = [&](client::DeviceLatency block_latency,
                                  std::span<const float> block_input,
                                  std::span<float> block_output) {
-    has_captured =
-        monitored_path_.process_block(callback_clock_.filter_time(now, block_input.size()),
-                                      block_latency, block_input, block_output);
+    if (const std::optional<Time> time = clock_.begin_block(block_input.size()))
+      has_captured = monitored_path_.process_block(*time, block_latency, block_input, block_output);
   };
   if (sample_rate_hz_ == kSampleRate) {
     process_block(latency, input, output);
   } else {
     rate_converter_.convert_block(latency, input, output, process_block);
   }
-  return has_captured;
+  return clock_.take_wakeup_request() || has_captured;
 }
 
 double WorkletAudio::get_backing_position() const {

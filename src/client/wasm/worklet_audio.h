@@ -1,7 +1,7 @@
 #pragma once
 
-#include "client/callback_clock.h"
 #include "client/echo/monitored_path.h"
+#include "client/observed_clock.h"
 #include "client/rate_converter.h"
 
 namespace cuckoo::wasm {
@@ -18,9 +18,10 @@ class WorkletAudio {
   WorkletAudio(int sample_rate_hz, client::ClientObserver& observer);
 
   /// Audio thread. Returns whether the session's Worker now has something to do.
-  bool process_buffers(Time now, client::DeviceLatency latency, size_t sample_count);
+  bool process_buffers(client::DeviceLatency latency, size_t sample_count);
   /// Audio thread: in samples, or -1 while no song plays.
   [[nodiscard]] double get_backing_position() const;
+  client::ObservedClock& get_clock() { return clock_; }
   Buffers& get_buffers() { return buffers_; }
   client::AudioPath& get_path() { return path_; }
   echo::MonitoredPath& get_monitored_path() { return monitored_path_; }
@@ -44,7 +45,7 @@ class WorkletAudio {
   client::AudioPath path_;
   echo::MonitoredPath monitored_path_{path_};
   client::RateConverter rate_converter_;
-  client::CallbackClock callback_clock_;
+  client::ObservedClock clock_;
 };
 
 }  // namespace cuckoo::wasm

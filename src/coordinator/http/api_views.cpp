@@ -20,6 +20,14 @@ void copy_frame_ranges(const google::protobuf::RepeatedPtrField<pb::FrameRange>&
   }
 }
 
+/// A run vouches only for the frames that it declares, which excludes its refused ones.
+store::PositionSet find_verified_positions(const pb::CaptureDeclaration& declaration) {
+  store::PositionSet positions = store::to_position_set(declaration.ranges());
+  if (declaration.needs_timing_verification())
+    return positions & store::to_position_set(declaration.verified_ranges());
+  return positions - store::to_position_set(declaration.unverified_ranges());
+}
+
 /// A frame is on the beat only if a declaration says so. An undeclared run can be a browser's.
 void copy_unverified_timing(const pb::TakeDescription& description, const pb::Stem& stem,
                             api::Stem& view) {
@@ -28,10 +36,9 @@ void copy_unverified_timing(const pb::TakeDescription& description, const pb::St
   for (const pb::Participant& participant : description.participants()) {
     if (participant.member_id() != stem.member_id()) continue;
     for (const pb::CaptureDeclaration& declaration : participant.declarations()) {
-      needs_verification |= declaration.needs_timing_verification();
-      positions -= store::to_position_set(declaration.needs_timing_verification()
-                                              ? declaration.verified_ranges()
-                                              : declaration.ranges());
+      needs_verification |=
+          declaration.needs_timing_verification() || !declaration.unverified_ranges().empty();
+      positions -= find_verified_positions(declaration);
     }
   }
   if (!needs_verification || positions.empty()) return;

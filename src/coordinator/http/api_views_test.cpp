@@ -43,6 +43,28 @@ TEST_F(TakeViewTest, DelayedStopIsListedAtTheSongsEnd) {
   EXPECT_EQ(protocol::get_stop_tick(take), 1500);
 }
 
+TEST(StemViewTest, ARunVerifiesOnlyTheFramesThatItDeclares) {
+  const auto add_range = [](auto& ranges, uint32_t first_frame_index, uint32_t frame_count) {
+    pb::FrameRange& range = *ranges.Add();
+    range.set_segment(1);
+    range.set_first_frame_index(first_frame_index);
+    range.set_frame_count(frame_count);
+  };
+  pb::Manifest manifest;
+  add_range(*manifest.add_stems()->mutable_ranges(), 0, 300);
+  pb::Participant& participant = *manifest.mutable_description()->add_participants();
+  pb::CaptureDeclaration& replaced_run = *participant.add_declarations();
+  add_range(*replaced_run.mutable_ranges(), 0, 100);
+  add_range(*replaced_run.mutable_verified_ranges(), 0, 250);
+  add_range(*participant.add_declarations()->mutable_ranges(), 100, 200);
+  for (auto& run : *participant.mutable_declarations()) run.set_needs_timing_verification(true);
+
+  const api::Stem stem = make_finished_take_view(manifest).stems(0);
+  ASSERT_EQ(stem.unverified_timing_ranges_size(), 1);
+  EXPECT_EQ(stem.unverified_timing_ranges(0).first_frame_index(), 100);
+  EXPECT_EQ(stem.unverified_timing_ranges(0).frame_count(), 200);
+}
+
 TEST_F(TakeViewTest, DelayedSeekAndPauseLeaveTheSongAtItsEnd) {
   apply_command(pb::COMMAND_SEEK, 1300, 200);
   apply_command(pb::COMMAND_PAUSE, 1400);

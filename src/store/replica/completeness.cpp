@@ -49,9 +49,10 @@ void CompletenessCheck::write_result(const protocol::FrameRanges& lost_ranges) {
       participant_.set_is_complete(false);
   } else {
     is_declared = std::ranges::count(declarations, 0U, &pb::CaptureDeclaration::version) == 0;
-    const bool has_unplayed_frames =
-        std::ranges::any_of(declarations, &pb::CaptureDeclaration::unplayed_frame_count);
-    participant_.set_is_complete(is_declared && !has_unplayed_frames &&
+    const bool has_uncaptured_frames =
+        std::ranges::any_of(declarations, &pb::CaptureDeclaration::unplayed_frame_count) ||
+        std::ranges::any_of(declarations, &pb::CaptureDeclaration::missed_frame_count);
+    participant_.set_is_complete(is_declared && !has_uncaptured_frames &&
                                  missing_positions_.empty() &&
                                  stored_hash_sum_ == declared_hash_sum_);
   }

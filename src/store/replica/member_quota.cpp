@@ -23,7 +23,8 @@ void write_counter(DiskTransaction& transaction, const std::string& key, uint32_
 }
 
 int count_declared_ranges(const pb::CaptureDeclaration& declaration) {
-  return declaration.ranges_size() + declaration.verified_ranges_size();
+  return declaration.ranges_size() + declaration.verified_ranges_size() +
+         declaration.unverified_ranges_size();
 }
 
 }  // namespace

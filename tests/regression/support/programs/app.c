@@ -94,6 +94,8 @@ int main(int argc, const char** argv) {
     } else if (strcmp(line, "status\n") == 0) {
       print_status();
     } else if (strcmp(line, "stop_audio\n") == 0) {
+      /* The take of an unmuted singer without a device would be incomplete. */
+      cuckoo_set_muted(client, true);
       stop_audio();
     } else if (strcmp(line, "leave\n") == 0) {
       cuckoo_leave_room(client);

@@ -1,0 +1,322 @@
+// What a take says of audio that a singer's device or client did not capture.
+
+#include <complex>
+#include <numbers>
+
+#include "audio/opus_codec.h"
+#include "client/api_client/control_channel.h"
+#include "client/audio_path.h"
+#include "client/callback_clock.h"
+#include "client/spool/spool.h"
+#include "tests/upload/upload_fixture.h"
+
+namespace cuckoo::test {
+namespace {
+
+constexpr int kCaptureToneCount = 4;
+
+/// The phase change per sample of the tone that belongs to `frame_index`.
+double get_tone_step(int64_t frame_index) {
+  const auto tone_index = static_cast<double>(frame_index % kCaptureToneCount);
+  return 2 * std::numbers::pi * (500 + 200 * tone_index) / kSampleRate;
+}
+
+/// An app whose threads are wired as in libcuckoo. A timer of 10 ms delivers its blocks, and its
+/// singer keeps the tempo through a dropout.
+class TwoThreadApp final : public client::ClientObserver, private PathSender {
+ public:
+  TwoThreadApp(simulator::Simulation& simulation, simulator::SimulatedCluster& cluster,
+               const load::ClusterAccess& access, const std::string& ticket)
+      : node(simulation, "ana"),
+        audio_thread_(simulation.world.create_process("sound-card")),
+        socket_(simulation.network, node.process),
+        http_client_(cluster, node.process),
+        channel_(api_client::create_control_channel(node.process, http_client_,
+                                                    access.coordinator_addresses, ticket)),
+        spool_(spool::create_spool(node.process, node.random, *channel_)),
+        client_({node.process, node.random, *this, *channel_, *spool_, *this}, {},
+                path_.get_mix_frame_sink()) {
+    socket_.set_handler([this](const SocketAddress& source, ByteSpan datagram) {
+      path_.exchange_with(client_, node.process.now());
+      client_.get_session().receive_datagram(source, datagram);
+    });
+    exchange_periodically();
+    run_timer();
+  }
+
+  /// How far the backing track is ahead of the room clock.
+  [[nodiscard]] Duration get_backing_advance() const {
+    const client::Timing& timing = client_.get_timing();
+    const Stamp stamp =
+        timing.timeline.get_stamp(get_tick_at(timing.to_room_time(node.process.now())));
+    return audio::from_samples(path_.get_backing_position().samples -
+                               static_cast<double>(stamp.get_position_samples()));
+  }
+
+  client::AudioPath& get_path() { return path_; }
+  void leave_room() { client_.get_session().leave_room(); }
+
+  simulator::Node node;
+  bool is_device_running = true;
+  double skew_ppm = 0;
+  std::vector<Error> device_errors;
+  std::optional<Status> end_status;
+
+ private:
+  struct PlayedBlock {
+    Time time;
+    double position = -1;
+  };
+
+  static constexpr int kBlockSamples = 480;
+  static constexpr client::DeviceLatency kLatency{10ms, 10ms};
+
+  void exchange_periodically() {
+    path_.exchange_with(client_, node.process.now());
+    node.process.schedule_after(10ms, [this] { exchange_periodically(); });
+  }
+
+  void run_timer() {
+    for (due_block_count_ += 1 + skew_ppm / 1e6; due_block_count_ >= 1; --due_block_count_) {
+      if (is_device_running) process_block();
+    }
+    audio_thread_.schedule_after(10ms, [this] { run_timer(); });
+  }
+
+  void process_block() {
+    const Time now = node.process.now();
+    const PlayedBlock& heard = played_blocks_.front();
+    const double position =
+        heard.position + audio::to_samples(now - heard.time - kLatency.input - kLatency.output);
+    std::array<float, kBlockSamples> samples{};
+    for (int index = 0; index < kBlockSamples && heard.position >= 0; ++index) {
+      phase_ +=
+          get_tone_step(static_cast<int64_t>(std::max(position + index, 0.0)) / kFrameSamples);
+      samples[index] = static_cast<float>(0.2 * std::sin(phase_));
+    }
+    std::array<client::SongPosition, 1> positions;
+    path_.process_block(clock_.filter_time(now, kBlockSamples), kLatency, samples, samples,
+                        positions);
+    played_blocks_ = {played_blocks_.back(), {now, positions[0].samples}};
+  }
+
+  void on_device_error(const Error& error) override { device_errors.push_back(error); }
+  void on_ended(const Status& status) override { end_status = status; }
+  void send_on_path(const Path& destination, ByteSpan datagram) override {
+    if (!destination.tunnel) socket_.send_datagram(destination.address, datagram);
+  }
+
+  simulator::Process& audio_thread_;
+  simulator::Socket socket_;
+  SimulatedHttpClient http_client_;
+  std::unique_ptr<session::ControlChannel> channel_;
+  std::shared_ptr<spool::Spool> spool_;
+  client::BackingTrack backing_track_;
+  client::CallbackClock clock_;
+  std::array<PlayedBlock, 2> played_blocks_{};
+  double due_block_count_ = 0;
+  double phase_ = 0;
+
+  client::AudioPath path_{{}, backing_track_, *this};
+  client::Client client_;
+};
+
+class CaptureLossTest : public UploadFixture {
+ protected:
+  void SetUp() override {
+    world.run_for(3s);
+    start_take();
+    world.run_for(3s);
+  }
+  void TearDown() override { world.kill_all(); }
+
+  void stop_device_for(Duration duration) {
+    ana.is_device_running = false;
+    world.run_for(duration);
+    ana.is_device_running = true;
+  }
+
+  void finish_take() {
+    apply_command(pb::COMMAND_STOP);
+    take = read_finished_take();
+    ana.leave_room();
+    world.run_for(2s);
+  }
+
+  /// Expects that the holes are declared as missed, to within 200 ms, and that the app was told.
+  void expect_missed_frames(Duration duration) {
+    finish_take();
+    uint32_t hole_count = 0;
+    for (const api::FrameRun& hole : take.stems(0).holes()) hole_count += hole.frame_count();
+    const uint32_t missed_count = get_participant(take, "ana").declarations(0).missed_frame_count();
+    EXPECT_NEAR(missed_count, hole_count, 10);
+    EXPECT_NEAR(missed_count, duration / kFrameDuration, 10);
+    EXPECT_FALSE(take.is_complete());
+    ASSERT_EQ(ana.device_errors.size(), 1);
+    EXPECT_EQ(ana.device_errors[0].code, ErrorCode::kDataLoss);
+    EXPECT_TRUE(ana.end_status.value().has_error(ErrorCode::kDataLoss));
+  }
+
+  void expect_no_missed_frame() {
+    finish_take();
+    EXPECT_TRUE(take.is_complete());
+    EXPECT_TRUE(ana.device_errors.empty());
+    EXPECT_TRUE(ana.end_status.value());
+  }
+
+  /// Returns the frames whose strongest tone is that of another position.
+  std::set<uint32_t> find_misplaced_frames() {
+    std::set<uint32_t> frame_indices;
+    audio::Decoder decoder;
+    for (const auto& [stamp, payload] : read_stem("ana")) {
+      audio::PcmFrame samples{};
+      EXPECT_TRUE(decoder.decode_frame(as_byte_span(payload), samples));
+      std::array<double, kCaptureToneCount> amplitudes{};
+      for (int tone_index = 0; tone_index < kCaptureToneCount; ++tone_index) {
+        std::complex<double> sum;
+        for (int index = 0; index < kFrameSamples; ++index)
+          sum += static_cast<double>(samples[index]) *
+                 std::polar(1.0, get_tone_step(tone_index) * index);
+        amplitudes[tone_index] = 2 * std::abs(sum) / kFrameSamples;
+      }
+      const auto* const strongest = std::ranges::max_element(amplitudes);
+      if (*strongest > 0.04 &&
+          strongest - amplitudes.begin() != stamp.frame_index % kCaptureToneCount)
+        frame_indices.insert(stamp.frame_index);
+    }
+    return frame_indices;
+  }
+
+  [[nodiscard]] std::set<uint32_t> list_unverified_frames() const {
+    std::set<uint32_t> frame_indices;
+    for (const api::FrameRun& run : take.stems(0).unverified_timing_ranges()) {
+      for (uint32_t offset = 0; offset < run.frame_count(); ++offset)
+        frame_indices.insert(run.first_frame_index() + offset);
+    }
+    return frame_indices;
+  }
+
+  TwoThreadApp ana{simulation, cluster, access, create_ticket("ana")};
+  api::Take take;
+};
+
+TEST_F(CaptureLossTest, AStoppedDeviceIsReportedAfterOneSecond) {
+  stop_device_for(1200ms);
+  EXPECT_EQ(ana.device_errors.size(), 1);
+  stop_device_for(2s);
+  world.run_for(2s);
+  expect_missed_frames(3200ms);
+}
+
+TEST_F(CaptureLossTest, ALostMicrophoneRecordsNoSilence) {
+  ana.get_path().set_has_microphone(false);
+  world.run_for(2s);
+  ana.get_path().set_has_microphone(true);
+  world.run_for(2s);
+  expect_missed_frames(2s);
+}
+
+TEST_F(CaptureLossTest, AMicrophoneThatStaysLostMakesTheNextTakeIncomplete) {
+  ana.get_path().set_has_microphone(false);
+  apply_command(pb::COMMAND_STOP);
+  world.run_for(3s);
+  ana.device_errors.clear();
+  set_song_length(100);
+  start_take();
+  take = read_finished_take();
+  EXPECT_EQ(get_participant(take, "ana").declarations(0).missed_frame_count(), 100);
+  EXPECT_FALSE(take.is_complete());
+  EXPECT_EQ(ana.device_errors.size(), 1);
+}
+
+TEST_F(CaptureLossTest, ASuspendedAppDeclaresTheTimeOfItsSuspension) {
+  ana.node.process.pause();
+  stop_device_for(5s);
+  world.run_for(200ms);
+  ana.node.process.resume();
+  world.run_for(2s);
+  expect_missed_frames(5s);
+}
+
+TEST_F(CaptureLossTest, FramesThatOverflowTheQueueAreDeclaredHoweverFew) {
+  ana.node.process.pause();
+  world.run_for(1024 * kFrameDuration + 400ms);
+  ana.node.process.resume();
+  world.run_for(2s);
+  expect_missed_frames(400ms);
+}
+
+TEST_F(CaptureLossTest, AStallOfTheNetworkThreadAcrossASeekLosesNothing) {
+  seek_to(1000);
+  world.run_for(100ms);
+  ana.node.process.pause();
+  world.run_for(5s);
+  ana.node.process.resume();
+  world.run_for(2s);
+  expect_no_missed_frame();
+  EXPECT_EQ(read_stem("ana").size(), take.stems(0).frame_count());
+  EXPECT_THAT(take.stems(0).holes(), testing::IsEmpty());
+}
+
+TEST_F(CaptureLossTest, MutesPausesAndShortDropoutsLeaveTheStemComplete) {
+  stop_device_for(800ms);
+  world.run_for(1s);
+  ana.get_path().set_muted(true);
+  stop_device_for(3s);
+  ana.get_path().set_muted(false);
+  world.run_for(1s);
+  ana.node.process.pause();
+  ana.get_path().set_muted(true);
+  world.run_for(3s);
+  ana.get_path().set_muted(false);
+  world.run_for(1s);
+  ana.node.process.resume();
+  world.run_for(1s);
+  for (const pb::CommandKind kind : {pb::COMMAND_SET_MUTED, pb::COMMAND_PAUSE}) {
+    const bool is_mute = kind == pb::COMMAND_SET_MUTED;
+    apply_command(kind, is_mute ? "ana" : "", is_mute);
+    world.run_for(1s);
+    stop_device_for(3s);
+    world.run_for(100ms);
+    apply_command(is_mute ? kind : pb::COMMAND_PLAY, is_mute ? "ana" : "");
+    world.run_for(2s);
+  }
+  expect_no_missed_frame();
+}
+
+TEST_F(CaptureLossTest, AudioAfterALongDropoutIsNotSavedAtEarlierPositions) {
+  for (int index = 0; index < 12; ++index) {
+    stop_device_for(210ms + index * 10ms);
+    world.run_for(3010ms);
+  }
+  expect_no_missed_frame();
+  EXPECT_THAT(find_misplaced_frames(), testing::IsEmpty());
+}
+
+// Two callbacks pass before missed ones can be told from a late thread.
+TEST_F(CaptureLossTest, FramesAroundAShortDropoutAreDiscardedOrUnverified) {
+  for (int index = 1; index <= 12; ++index) {
+    stop_device_for(index * 10ms);
+    world.run_for(2010ms);
+  }
+  expect_no_missed_frame();
+  const std::set<uint32_t> unverified_frames = list_unverified_frames();
+  EXPECT_THAT(find_misplaced_frames(), testing::IsSubsetOf(unverified_frames));
+  EXPECT_LE(unverified_frames.size(), 12 * 4);
+}
+
+TEST_F(CaptureLossTest, AFastTimerDrivenDeviceStaysOnTheRoomClockAndIsReported) {
+  const Duration initial_advance = ana.get_backing_advance();
+  ana.skew_ppm = 3000;
+  for (int second = 0; second < 45; ++second) {
+    world.run_for(1s);
+    ASSERT_LT(ana.get_backing_advance() - initial_advance, 25ms) << second;
+  }
+  ASSERT_EQ(ana.device_errors.size(), 1);
+  EXPECT_THAT(ana.device_errors[0].message, testing::HasSubstr("real sample rate"));
+  finish_take();
+  EXPECT_FALSE(list_unverified_frames().empty());
+}
+
+}  // namespace
+}  // namespace cuckoo::test
