@@ -1061,6 +1061,7 @@ components:
         late_frames: {type: integer, description: The first copy arrived after the deadline.}
         playout_concealed_frames: {type: integer}
         longest_gap_ms: {type: integer}
+        frame_count: {type: integer, description: "For a take's singer, the duration that the counters cover, mutes included. Takes of earlier releases lack it."}
         is_partial:
           type: boolean
           description: >-
@@ -1117,6 +1118,7 @@ components:
         placement: {$ref: "#/components/schemas/Placement"}
         tick: {type: integer, description: When the event was decided.}
         is_imposed: {type: boolean, description: A host or the backend set this mute or gain.}
+        coordinator_unix_ms: {type: integer, description: "In an invite, the time from which the invitation's lifetime counts."}
         erasure: {$ref: "#/components/schemas/UserErasure"}
         is_from_member: {type: boolean, description: A member sent the command.}
         unsettled_participant_mask: {$ref: "#/components/schemas/Id"}
@@ -1477,6 +1479,11 @@ components:
       required: [name]
       properties:
         name: {type: string, description: "1 to 128 bytes, not blank, without control characters."}
+        previous_tickets:
+          type: array
+          maxItems: 16
+          items: {type: string}
+          description: The guest's earlier tickets for the room, newest first. The new ticket keeps the user id of the first whose mute or gain a host has set, or else of the first that has this name and is not revoked. Invalid and expired tickets are ignored.
     Guest:
       type: object
       required: [user_id, ticket, expires_unix_ms]
