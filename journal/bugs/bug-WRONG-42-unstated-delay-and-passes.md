@@ -86,7 +86,18 @@ A later review listed the cough as a wrong answer again. Pitch alone had failed 
 | Steady noise | It has no pitch, under three onsets, and is 6 dB below the earlier voice |
 | A backing that leaks into both passes | It is 6 dB below the earlier pass, and over 30% of its power is in bins of 25 Hz that equal the earlier pass's within 1.5 dB |
 
-The share of 30% was chosen on synthetic signals. At 20%, over a window of 1 s, singing that was only 4 dB above the leak lost a third of its frames. At 35%, a leak 19 dB below the voice passed for 0.5 s. No real recording was tried.
+The share of 30% was chosen on synthetic signals. At 20%, over a window of 1 s, singing that was only 4 dB above the leak lost a third of its frames. At 35%, a leak 19 dB below the voice passed for 0.5 s.
+
+It was then checked on 30 s of real solo singing (vocadito's first clip) at -20 dBFS. The later pass was that clip, slightly retuned, and the leak a mix of three transposed copies with pink noise. Of 1,500 frames, the later pass replaced (measured, before and after the change):
+
+| The later voice | No leak | A leak at -38 dBFS | A leak at -30 dBFS |
+|---|---|---|---|
+| -20 or -26 dBFS | 1,477, 1,477 | 1,477, 1,477 | 1,477, 1,477 |
+| -32 dBFS | 1,476, 1,476 | 1,476, 1,476 | 1,476, 394 |
+| -38 dBFS | 1,013, 1,013 | 1,455, 1,261 | 1,460, 0 |
+| Silent | 0, 0 | 366, 0 | 1,458, 0 |
+
+So singing that is no louder than the leak can now be taken for the leak.
 
 **Still open:** music with a pitch that leaks only into the later pass has nothing to be compared with, and counts as singing. The song's track would be such a reference, but stems are rendered without it. Expected failure: `VoiceActivityTest.ABackingThatLeaksOnlyIntoTheLaterPassDoesNotReplaceSinging`.
 

@@ -32,8 +32,11 @@ TEST(Annotations, AnUnconditionalSaveTakesEffectOnce) {
   for (int round = 0; round < 200; ++round) {
     const std::string mix = std::to_string(round);
     Future<Status> save = save_mix(client, take_id, mix, accept_any_mix);
-    cluster.run_for(25us * round);
-    while (round % 2 == 0 && get_mix() != mix) continue;
+    cluster.run_for(50us * round);
+    // Another save announces a higher ballot, and then stalls.
+    pb::TakeAnnotations announcement;
+    announcement.mutable_promised_ballot()->set_number(100 + uint64_t{100} * round);
+    ASSERT_TRUE(cluster.wait_for(client.annotate_take(take_id, announcement)));
     // The edit is conditional on the mix that the other call is saving.
     const auto is_base = [&](const std::string& current) { return current == mix; };
     const Status edit = cluster.wait_for(save_mix(client, take_id, mix + "+", is_base));
