@@ -71,8 +71,7 @@ struct MixSave {
       if (*successor == pending->id.nonce()) return Status();
       pending.reset();
     }
-    if (const Status status = check_access ? check_access(current) : Status(); !status)
-      return status;
+    if (Status status = check_access ? check_access(current) : Status(); !status) return status;
     if (current.mix() == mix || accepts_current(current.mix())) return std::nullopt;
     return Error{ErrorCode::kConflict, "the saved mix has changed"};
   }
