@@ -12,4 +12,4 @@
 
 **Cost.** In HTTP/1.0, a cold FLAC rendition starts only when it is rendered.
 
-**Tests.** `ThreadedRenditionApiTest.AColdFlacHasALengthIfTheClientCouldNotSeeACut`.
+**Tests.** `ThreadedRenditionApiTest.AColdFlacHasALengthIfTheClientCouldNotSeeACut` and `HttpTest.TellsTheHandlerIfTheClientNeedsALength`.

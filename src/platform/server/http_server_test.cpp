@@ -278,6 +278,14 @@ TEST_P(HttpTest, CutsADownloadThatIsReadSlowerThanOneWindowUpdatePerTimeout) {
   EXPECT_KNOWN_ISSUE("MISS-21", EXPECT_GE(byte_count, kBodyBytes));
 }
 
+TEST_P(HttpTest, TellsTheHandlerIfTheClientNeedsALength) {
+  handler = [](const http::Request& request) {
+    return make_ready_future(http::Response{.body = request.needs_content_length ? "yes!" : "no!"});
+  };
+  EXPECT_TRUE(exchange_bytes("GET / HTTP/1.0\r\n\r\n", "!").ends_with("yes!"));
+  EXPECT_EQ(send_request({})->body, "no!");
+}
+
 TEST_P(HttpTest, ReportsATruncatedStreamedBody) {
   set_response({.body_reader = create_part_reader({{"ab"}, {"c"}, {""}})});
   EXPECT_EQ(send_request({})->body, "abc");
