@@ -15,6 +15,9 @@ namespace {
 constexpr int kQuorumAttemptCount = 4;
 constexpr Duration kQuorumRetryDelay = 100ms;
 
+/// True if the archive has takes of which the stores have never heard.
+bool is_restored(const pb::PlacementMap& map) { return map.object_store().restore_id() != 0; }
+
 /// A former replica can have an older map, by which it is still a current one.
 template <typename Response>
 size_t count_registrations(const pb::PlacementMap& map, RoomId room_id,
@@ -56,6 +59,7 @@ QuorumState merge_answers(const pb::PlacementMap& map, TakeId take_id,
 
 Future<Result<QuorumState>> query_state(QuorumCaller caller, TakeId take_id, bool has_archive,
                                         bool awaits_registrations) {
+  if (!has_archive && is_restored(caller.get_map())) co_return make_no_archive_error();
   const pb::PlacementGroup& group = get_group(caller.get_map(), take_id.room_id);
   auto request = make_take_message<pb::TakeStateRequest>(take_id);
   request.set_group_epoch(group.epoch());
@@ -148,6 +152,8 @@ TakeIdPage merge_listings(const pb::PlacementMap& map, const pb::ListTakesReques
 
 Future<Result<TakeIdPage>> query_take_ids(QuorumCaller caller, pb::ListTakesRequest request,
                                           bool awaits_registrations) {
+  if (!request.lists_moved_takes() && !request.lists_open_takes() && is_restored(caller.get_map()))
+    co_return make_no_archive_error();
   request.set_map_version(caller.get_map().version());
   GroupSet groups = ~GroupSet();
   std::vector<StoreIndex> stores(caller.get_map().stores_size());

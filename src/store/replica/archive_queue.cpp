@@ -29,6 +29,25 @@ bool is_expired(DiskReader& reader, const pb::TakeState& state) {
          get_finish_unix_ms(state) <= read_expired_unix_ms(reader, state.take().room_id());
 }
 
+bool is_recorded(const pb::TakeState& state) {
+  if (is_open(state) || !state.has_archive() || state.archive().expired_unix_ms() != 0)
+    return false;
+  return !is_moved(state) || !state.erased_member_ids().empty() || state.has_annotations();
+}
+
+void list_recorded_takes(DiskReader& reader, const pb::ListArchiveQueueRequest& request,
+                         pb::ListArchiveQueueResponse& response) {
+  TakeQuery query{.groups = to_group_set(request.groups()), .limit = kArchiveQueuePageTakes};
+  if (request.start_after().size() == kEncodedTakeIdBytes)
+    query.start_after = parse_entry_key(request.start_after());
+  const std::vector<pb::TakeState> states = list_states(reader, query);
+  for (const pb::TakeState& state : states) {
+    if (is_recorded(state)) *response.add_takes() = state.take();
+  }
+  if (states.size() == query.limit)
+    append_take_id(*response.mutable_last_key(), to_take_id(states.back().take()));
+}
+
 }  // namespace
 
 void add_archive_queue_keys(const pb::TakeState& state, std::vector<std::string>& keys) {
@@ -160,7 +179,12 @@ Future<Result<pb::ListArchiveQueueResponse>> ArchiveQueueService::list_queue(
     if (response.takes_size() == kArchiveQueuePageTakes) response.set_last_key(std::string(key));
     return response.last_key().empty();
   };
+  const bool lists_recorded_takes = request.queue() == pb::ARCHIVE_QUEUE_RECORDED;
+  if (lists_recorded_takes && (replica_.trust.get_trust() != pb::TRUST_VERIFIED ||
+                               (to_group_set(request.groups()) & ~replica_.get_held_groups()).any()))
+    co_return Error{ErrorCode::kUnavailable, "the store is not a verified replica of the groups"};
   const auto read_page = [&](DiskReader& reader) {
+    if (lists_recorded_takes) return list_recorded_takes(reader, request, response);
     for (const uint32_t group_index : to_group_indexes(to_group_set(request.groups()))) {
       const std::string first_key =
           std::max(make_queue_key(request.queue(), group_index, 0), request.start_after() + '\0');
