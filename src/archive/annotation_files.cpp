@@ -47,8 +47,10 @@ Future<> delete_outdated_annotations(objects::ObjectStore& bucket, TakeListing l
     if (!listing.is_deleted &&
         number + kKeptAnnotationFileCount > get_newest_annotation_number(listing))
       break;
-    std::ignore = co_await bucket.delete_object(make_take_prefix(listing.take_id) +
-                                                make_annotations_file(number));
+    const std::string prefix = make_take_prefix(listing.take_id);
+    const std::string file = make_annotations_file(number);
+    const Status status = co_await bucket.delete_object(prefix + make_acknowledgement_file(file));
+    if (status) std::ignore = co_await bucket.delete_object(prefix + file);
   }
   co_return Unit();
 }
@@ -63,22 +65,31 @@ Future<Result<pb::TakeAnnotations>> read_annotations(objects::ObjectStore& bucke
 }
 
 Future<Result<pb::TakeAnnotations>> write_annotations(objects::ObjectStore& bucket, TakeId take_id,
-                                                      pb::TakeAnnotations update) {
+                                                      pb::TakeAnnotations update,
+                                                      bool replaces_damage) {
   ArchiveReader reader(bucket);
+  const std::string prefix = make_take_prefix(take_id);
   for (int attempt_count = 0; attempt_count < kAnnotationAttemptCount; ++attempt_count) {
     Result<TakeListing> listing = co_await reader.list_take(take_id);
     if (!listing) co_return listing.error();
     const Result<pb::TakeAnnotations> current = co_await read_newest_annotations(bucket, *listing);
-    if (!current) co_return current;
-    if (listing->is_deleted || store::includes_annotations(*current, update)) {
+    if (!current && !(replaces_damage && current.has_error(ErrorCode::kDataLoss)))
+      co_return current;
+    const uint32_t number = get_newest_annotation_number(*listing);
+    if (listing->is_deleted || (current && store::includes_annotations(*current, update))) {
+      const std::string acknowledgement = make_acknowledgement_file(make_annotations_file(number));
+      if (!listing->is_deleted && number != 0 && !listing->files.contains(acknowledgement)) {
+        const Status status = co_await bucket.put_object(prefix + acknowledgement, "");
+        if (!status) co_return status.error();
+      }
       co_await delete_outdated_annotations(bucket, *listing);
       if (listing->is_deleted) co_return store::make_no_take_error(take_id);
       co_return current;
     }
-    const std::string key = make_take_prefix(take_id) +
-                            make_annotations_file(get_newest_annotation_number(*listing) + 1);
-    const Status status = co_await bucket.put_object_if_absent(
-        key, encode_document(store::merge_annotations(*current, update)));
+    const std::string document =
+        encode_document(current ? store::merge_annotations(*current, update) : update);
+    const Status status =
+        co_await bucket.put_object_if_absent(prefix + make_annotations_file(number + 1), document);
     if (!status && !status.has_error(ErrorCode::kConflict)) co_return status.error();
   }
   co_return make_annotation_contention_error();

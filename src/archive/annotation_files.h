@@ -12,8 +12,10 @@ namespace cuckoo::archive {
 Future<Result<pb::TakeAnnotations>> read_annotations(objects::ObjectStore& bucket,
                                                      TakeListing listing);
 /// Returns the bucket's annotations once they include `update`. Fails with kNotFound if the take
-/// has a tombstone.
+/// has a tombstone. If `update` is that of a take that the stores have, it `replaces_damage`: the
+/// newest file can then be missing or corrupt.
 Future<Result<pb::TakeAnnotations>> write_annotations(objects::ObjectStore& bucket, TakeId take_id,
-                                                      pb::TakeAnnotations update);
+                                                      pb::TakeAnnotations update,
+                                                      bool replaces_damage);
 
 }  // namespace cuckoo::archive

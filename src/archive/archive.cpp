@@ -29,17 +29,17 @@ store::TakeIdPage unite_pages(const store::TakeIdPage& stored_ids, std::set<std:
 class LayeredClient final : public ArchivingClient {
  public:
   LayeredClient(Environment environment, const cluster::NodeDirectory& directory,
-                store::StoreClient& stores, objects::ObjectStore& bucket, ArchiveOptions options)
+                store::StoreClient& stores, ArchiveGuard& guard, const ArchiveOptions& options)
       : stores_(stores),
-        bucket_(bucket),
+        bucket_(*guard.get_store()),
         catalog_(stores.get_catalog()),
-        guard_(environment, catalog_, bucket),
-        reader_(bucket),
-        writer_(environment.scheduler, bucket),
-        archived_takes_(environment, bucket, guard_),
-        checker_(catalog_, bucket, guard_, archived_takes_),
-        eraser_(stores, bucket, guard_, options.is_durable),
-        archiver_(directory, *this, catalog_, bucket, guard_, options) {
+        guard_(guard),
+        reader_(bucket_),
+        writer_(environment.scheduler, bucket_),
+        archived_takes_(environment, bucket_, guard_),
+        checker_(catalog_, bucket_, archived_takes_),
+        eraser_(stores, bucket_, guard_, options.is_durable),
+        archiver_(directory, *this, catalog_, guard_, options) {
     catalog_.enable_archive();
   }
 
@@ -80,10 +80,10 @@ class LayeredClient final : public ArchivingClient {
       if (!store::is_readable(current->state)) co_return store::make_no_take_error(take_id);
       status = co_await catalog_.write_state(store::annotate_state(current->state, update));
     }
-    if (status) status = co_await guard_.confirm_identity();
     if (!status) co_return store::to_unknown_outcome(status.error());
     const auto written = co_await write_annotations(
-        bucket_, take_id, store::merge_annotations(current->state.annotations(), update));
+        bucket_, take_id, store::merge_annotations(current->state.annotations(), update),
+        !is_left_to_archive(*current));
     if (written.has_error(ErrorCode::kNotFound)) co_return written.error();
     co_return written ? Status() : store::to_unknown_outcome(written.error());
   }
@@ -145,9 +145,10 @@ class LayeredClient final : public ArchivingClient {
     };
     const auto check_archive = [this, take_id](pb::TakeState state) -> Future<Status> {
       const Result<TakeListing> listing = co_await archived_takes_.list_take(state);
-      if (!listing) co_return listing.error();
+      // A take that the archive has lost can still be deleted.
+      if (!listing && !listing.has_error(ErrorCode::kDataLoss)) co_return listing.error();
       // A cluster that was lost during a take's first copy has left audio without a revision.
-      if (listing->files.empty()) co_return store::make_no_take_error(take_id);
+      if (listing && listing->files.empty()) co_return store::make_no_take_error(take_id);
       if (!store::is_moved(state)) co_return Status();
       // The stores can have late chunks.
       state.clear_archive();
@@ -156,11 +157,10 @@ class LayeredClient final : public ArchivingClient {
     };
     Status status = co_await dispatch_call<Unit>(take_id, delete_from_stores, check_archive);
     if (!status) co_return status;
-    status = co_await guard_.confirm_identity();
-    if (!status) co_return store::to_unknown_outcome(status.error());
     const TakeListing removals{.take_id = take_id, .is_deleted = true};
     const Result<TakeListing> outcome = co_await writer_.remove_data(removals);
-    co_return outcome ? Status() : store::to_unknown_outcome(outcome.error());
+    if (!outcome) co_return store::to_unknown_outcome(outcome.error());
+    co_return co_await guard_.confirm_removal();
   }
 
   Future<Result<store::UserErasure>> erase_user(std::string user_id) override {
@@ -279,10 +279,8 @@ class LayeredClient final : public ArchivingClient {
     std::string after_key;
     if (std::string_view bytes = request.start_after(); bytes.size() == store::kEncodedTakeIdBytes)
       after_key = make_take_prefix(store::consume_take_id(bytes));
-    Status status = co_await guard_.confirm_identity();
-    if (status)
-      status =
-          co_await reader_.visit_takes(make_room_prefix(request.room_id()), after_key, add_takes);
+    const Status status =
+        co_await reader_.visit_takes(make_room_prefix(request.room_id()), after_key, add_takes);
     if (!status) co_return status.error();
     co_return unite_pages(stored_ids, std::move(sort_keys), request.limit());
   }
@@ -291,8 +289,7 @@ class LayeredClient final : public ArchivingClient {
                                               size_t limit) {
     pb::ListTakesRequest request;
     request.set_user_hash(user_hash);
-    Status status = store::set_page(request, page_token, limit);
-    if (status) status = co_await guard_.confirm_identity();
+    const Status status = store::set_page(request, page_token, limit);
     if (!status) co_return status.error();
     // The stores come first: a take that leaves them meanwhile is in the archive's index.
     const Result<store::TakeIdPage> stored_ids = co_await catalog_.list_take_ids(request);
@@ -312,7 +309,7 @@ class LayeredClient final : public ArchivingClient {
   store::StoreClient& stores_;
   objects::ObjectStore& bucket_;
   store::TakeCatalog& catalog_;
-  ArchiveGuard guard_;
+  ArchiveGuard& guard_;
   ArchiveReader reader_;
   ArchiveWriter writer_;
   ArchivedTakes archived_takes_;
@@ -326,9 +323,9 @@ class LayeredClient final : public ArchivingClient {
 std::unique_ptr<ArchivingClient> create_archiving_client(Environment environment,
                                                          const cluster::NodeDirectory& directory,
                                                          store::StoreClient& stores,
-                                                         objects::ObjectStore& bucket,
-                                                         ArchiveOptions options) {
-  return std::make_unique<LayeredClient>(environment, directory, stores, bucket, options);
+                                                         ArchiveGuard& guard,
+                                                         const ArchiveOptions& options) {
+  return std::make_unique<LayeredClient>(environment, directory, stores, guard, options);
 }
 
 }  // namespace cuckoo::archive

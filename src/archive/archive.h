@@ -1,9 +1,9 @@
 #pragma once
 
+#include "archive/archive_guard.h"
 #include "archive/archive_options.h"
 #include "base/metrics.h"
 #include "cluster/node_directory.h"
-#include "objects/object_store.h"
 #include "store/client/store_client.h"
 
 namespace cuckoo::archive {
@@ -24,11 +24,11 @@ class ArchivingClient : public store::StoreClient {
   [[nodiscard]] virtual ArchiveStatus get_archive_status() const = 0;
 };
 
-/// `directory`, `stores` and `bucket` must outlive the result.
+/// `directory`, `stores` and `guard` must outlive the result. `guard` must have a bucket.
 std::unique_ptr<ArchivingClient> create_archiving_client(Environment environment,
                                                          const cluster::NodeDirectory& directory,
                                                          store::StoreClient& stores,
-                                                         objects::ObjectStore& bucket,
-                                                         ArchiveOptions options);
+                                                         ArchiveGuard& guard,
+                                                         const ArchiveOptions& options);
 
 }  // namespace cuckoo::archive

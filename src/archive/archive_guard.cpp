@@ -5,15 +5,32 @@
 #include "archive/archive.pb.h"
 #include "archive/archive_reader.h"
 #include "archive/layout.h"
-#include "cluster/keys.h"
+#include "base/log.h"
 
 namespace cuckoo::archive {
 namespace {
 
 constexpr Duration kBucketCheckInterval = 1min;
-const std::string kArchiveIdKey = cluster::kKeyPrefix + "archive";
-/// An operator puts this in kArchiveIdKey to give up the former archive.
-constexpr std::string_view kNewArchiveValue = "new";
+/// Without an archive. With one, each pass of the archiver repeats a check that is due.
+constexpr Duration kDueCheckInterval = 5s;
+/// Bounds the reads of etcd that requests to a refused bucket cause.
+constexpr Duration kRefusalDuration = 200ms;
+constexpr int kIdentityCheckAttemptCount = 4;
+/// Matches archive/takes/ and archive/times/, whose entry is a take's first object.
+const std::string kArchivedTakesPrefix = kArchivePrefix + "t";
+
+Error make_other_bucket_error(const std::string& expected_id) {
+  return {ErrorCode::kUnavailable,
+          fmt::format("the object store is not the cluster's archive, whose {} has the id {}",
+                      kIdentityKey, expected_id)};
+}
+
+std::string encode_identity(const std::string& bucket_id) {
+  pb::ArchiveIdentity identity;
+  identity.set_format_version(kFormatVersion);
+  identity.set_id(bucket_id);
+  return encode_document(identity);
+}
 
 }  // namespace
 
@@ -26,81 +43,250 @@ Result<std::string> parse_archive_id(std::string_view text) {
                                                  identity.format_version(), kFormatVersion)};
 }
 
+ArchiveGuard::ArchiveGuard(Environment environment, store::TakeCatalog& catalog,
+                           objects::ObjectStore* bucket, bool has_archive)
+    : environment_(environment),
+      catalog_(catalog),
+      bucket_(bucket),
+      has_archive_(has_archive),
+      id_reads_(environment.scheduler, [this] { return read_bucket_id(); }),
+      identity_checks_(environment.scheduler, [this] { return check_identity(); }),
+      bucket_checks_(environment.scheduler, [this] { return check_identity_and_settings(); }),
+      versioning_checks_(environment.scheduler, [this] { return bucket_->check_settings(); }),
+      needs_registration_(has_archive),
+      is_usable_(!has_archive) {
+  if (bucket_ && !has_archive_) check_periodically();
+}
+
+Future<Result<objects::ObjectStore::Response>> ArchiveGuard::GuardedStore::send_request(
+    Request request) {
+  const Request::Kind kind = request.kind;
+  const bool is_put = kind == Request::Kind::kPut || kind == Request::Kind::kPutIfAbsent;
+  const bool is_write = is_put || kind == Request::Kind::kDelete;
+  Status status = co_await guard_.require_identity(is_put);
+  if (status && is_put && mode_ == Mode::kErasable) status = co_await guard_.check_bucket_if_due();
+  if (!status) co_return to_unavailable(status.error());
+  Result<Response> response = co_await guard_.bucket_->send_request(std::move(request));
+  // Another bucket has none of the cluster's objects, so one that was found needs no confirmation.
+  const bool needs_confirmation =
+      response ? is_write || (kind == Request::Kind::kList && response->page.keys.empty())
+               : response.has_error(ErrorCode::kNotFound);
+  if (mode_ == Mode::kUnconfirmed || !needs_confirmation) co_return std::move(response);
+  status = co_await guard_.confirm_identity();
+  if (status) co_return std::move(response);
+  co_return is_write ? store::to_unknown_outcome(status.error()) : status.error();
+}
+
+Future<Result<std::string>> ArchiveGuard::read_bucket_id() {
+  for (int attempt_count = 1;; ++attempt_count) {
+    const Result<std::string> text = co_await bucket_->get_object(kIdentityKey);
+    if (text.has_error(ErrorCode::kNotFound)) co_return std::string();
+    if (!text) co_return to_unavailable(text.error());
+    const Result<std::string> bucket_id = parse_archive_id(*text);
+    if (bucket_id) co_return bucket_id;
+    if (bucket_id.has_error(ErrorCode::kConflict)) record_refusal(bucket_id.error());
+    if (!bucket_id.has_error(ErrorCode::kDataLoss) || attempt_count == 2)
+      co_return to_unavailable(bucket_id.error());
+  }
+}
+
+Future<Result<bool>> ArchiveGuard::has_object(std::string prefix) {
+  const Result<objects::ObjectPage> page = co_await bucket_->list_objects(prefix, "", 1);
+  if (!page) co_return page.error();
+  co_return !page->keys.empty();
+}
+
 Future<Status> ArchiveGuard::check_no_take_has_moved() {
   pb::ListTakesRequest request;
   request.set_user_hash(store::kAllUsersHash);
   request.set_limit(1);
   const Result<store::TakeIdPage> page = co_await catalog_.list_take_ids(request);
-  if (!page) co_return page.error();
+  if (!page) co_return to_unavailable(page.error());
   if (!page->has_moved_takes) co_return Status();
   co_return Error{ErrorCode::kUnavailable,
-                  fmt::format("the object store is not the cluster's archive: takes have moved, "
-                              "and it has no {}",
-                              kIdentityKey)};
+                  "takes have moved, and etcd has no record of their object store, so an operator "
+                  "must confirm this one (docs/runbooks/archive.md)"};
+}
+
+Future<Result<pb::ObjectStoreRecord>> ArchiveGuard::adopt_bucket(BucketRegistration registration,
+                                                                 std::string bucket_id) {
+  pb::ObjectStoreRecord record;
+  if (bucket_id.empty() && !needs_registration_ && !registration.is_replacement_requested) {
+    // An earlier release has stored songs and events without an identity.
+    const Result<bool> is_used = co_await has_object("");
+    if (!is_used) co_return is_used.error();
+    if (!*is_used) co_return record;
+  }
+  if (!bucket_id.empty() && bucket_id == registration.record.id()) co_return registration.record;
+  Status status;
+  if (registration.map && !registration.is_replacement_requested)
+    status = co_await check_no_take_has_moved();
+  if (status && bucket_id.empty() && has_archive_)
+    status = co_await bucket_->check_settings(kArchivePrefix);
+  if (!status) co_return to_unavailable(status.error());
+  if (bucket_id.empty()) {
+    bucket_id = fmt::format("{:016x}", environment_.random());
+    status = co_await bucket_->put_object_if_absent(kIdentityKey, encode_identity(bucket_id));
+    if (!status) co_return status.error();
+  }
+  const Result<bool> has_takes = co_await has_object(kArchivedTakesPrefix);
+  if (!has_takes) co_return has_takes.error();
+  record.set_id(bucket_id);
+  if (*has_takes) record.set_restore_id(environment_.random() | 1);
+  co_return record;
+}
+
+Future<Status> ArchiveGuard::try_identity_check() {
+  const Result<BucketRegistration> registration =
+      co_await read_bucket_registration(environment_.key_value_store);
+  if (!registration && (!bucket_ || record_.id().empty())) co_return registration.error();
+  // While etcd is unreachable, the last record still tells whether the bucket is back.
+  pb::ObjectStoreRecord record = registration ? registration->record : record_;
+  if (registration && registration->is_replacement_requested) record.Clear();
+  if (!bucket_) {
+    record_ = record;
+    is_identity_confirmed_ = true;
+    co_return Status();
+  }
+  const Result<std::string> bucket_id = co_await read_bucket_id();
+  if (!bucket_id) co_return bucket_id.error();
+  if (!record.id().empty()) {
+    record_ = record;
+    is_identity_confirmed_ = *bucket_id == record.id();
+    if (!is_identity_confirmed_) {
+      record_refusal(make_other_bucket_error(record.id()));
+      co_return refusal_;
+    }
+    if (!registration) co_return registration.error();
+  } else {
+    const Result<pb::ObjectStoreRecord> adopted = co_await adopt_bucket(*registration, *bucket_id);
+    if (!adopted) co_return adopted.error();
+    record = *adopted;
+  }
+  if (auto update = registration->plan_update(record, environment_.scheduler.get_wall_time())) {
+    const auto revision = co_await environment_.key_value_store.commit(std::move(*update));
+    if (!revision) co_return revision.error();
+  }
+  // A concurrent check can have registered the bucket since this one found it unused.
+  if (!record.id().empty() || record_.id().empty()) record_ = record;
+  is_identity_confirmed_ = true;
+  co_return Status();
 }
 
 Future<Status> ArchiveGuard::check_identity() {
-  const auto entry = co_await environment_.key_value_store.get(kArchiveIdKey);
-  if (!entry) co_return entry.error();
-  const bool is_registered = entry->revision != 0 && entry->value != kNewArchiveValue;
-  Result<std::string> text = co_await bucket_.get_object(kIdentityKey);
-  if (text.has_error(ErrorCode::kNotFound) && !is_registered) {
-    is_identity_confirmed_ = false;
-    pb::ArchiveIdentity identity;
-    identity.set_format_version(kFormatVersion);
-    identity.set_id(fmt::format("{:016x}", environment_.random()));
-    Status status = co_await bucket_.check_settings();
-    // A loss of etcd's data has also removed the key.
-    if (status && entry->revision == 0) status = co_await check_no_take_has_moved();
-    if (status)
-      status = co_await bucket_.put_object_if_absent(kIdentityKey, encode_document(identity));
-    if (!status) co_return status;
-    text = encode_document(identity);
+  // A concurrent check can win the identity's creation or its registration.
+  for (int attempt_count = 1;; ++attempt_count) {
+    const Status status = co_await try_identity_check();
+    if (status) co_return status;
+    if (!status.has_error(ErrorCode::kConflict) || attempt_count == kIdentityCheckAttemptCount)
+      co_return to_unavailable(status.error());
   }
-  if (!text && !text.has_error(ErrorCode::kNotFound)) co_return text.error();
-  const Result<std::string> id = text ? parse_archive_id(*text) : std::string();
-  if (!id && !id.has_error(ErrorCode::kConflict)) co_return id.error();
-  is_identity_confirmed_ = id && (!is_registered || entry->value == *id);
-  if (!id) co_return to_unavailable(id.error());
-  if (!is_identity_confirmed_) {
-    co_return Error{
-        ErrorCode::kUnavailable,
-        fmt::format("the object store is not the cluster's archive, whose {} has the id {}",
-                    kIdentityKey, entry->value)};
-  }
-  const Status probe = co_await bucket_.put_object_if_absent(kIdentityKey, *text);
-  if (probe) co_return Error{ErrorCode::kConflict, "the object store ignores If-None-Match"};
-  if (!probe.has_error(ErrorCode::kConflict)) co_return probe;
-  if (is_registered) co_return Status();
-  cluster::Transaction registration;
-  registration.conditions.push_back({kArchiveIdKey, entry->revision});
-  registration.puts.push_back({kArchiveIdKey, *id});
-  const auto revision = co_await environment_.key_value_store.commit(registration);
-  co_return revision ? Status() : revision.error();
 }
 
-Future<Status> ArchiveGuard::check_bucket() {
+Future<Status> ArchiveGuard::check_conditional_writes() {
+  // Not the identity, which this would copy into a bucket that has just been replaced.
+  for (int attempt_count = 0; attempt_count < 2; ++attempt_count) {
+    const Status status = co_await bucket_->put_object_if_absent(kProbeKey, "");
+    if (!status) co_return status.has_error(ErrorCode::kConflict) ? Status() : status;
+  }
+  co_return Error{ErrorCode::kConflict, "the object store ignores If-None-Match"};
+}
+
+Future<Status> ArchiveGuard::check_identity_and_settings() {
   const Time start_time = environment_.scheduler.now();
-  Status status = co_await check_identity();
-  // A concurrent check can win the identity's creation, and then also its registration.
-  for (int retry_count = 0; retry_count < 2 && status.has_error(ErrorCode::kConflict);
-       ++retry_count)
-    status = co_await check_identity();
-  if (status) status = co_await bucket_.check_settings();
-  is_usable_ = static_cast<bool>(status);
-  next_check_time_ = status ? start_time + kBucketCheckInterval : Time::min();
+  Status status = co_await identity_checks_.join_next_run();
+  if (status && has_archive_) status = co_await check_conditional_writes();
+  if (status) status = co_await bucket_->check_settings(has_archive_ ? kArchivePrefix : "");
+  is_usable_ = status && is_identity_confirmed_;
+  next_check_time_ = is_usable_ ? start_time + kBucketCheckInterval : Time::min();
+  const std::string error = status ? "" : status.error().message;
+  if (std::exchange(logged_error_, error) != error && !status) {
+    log_error("{}the object store is unusable: {}",
+              has_archive_ ? "takes stay on the stores, because " : "", error);
+  }
   co_return status;
 }
 
-Future<Status> ArchiveGuard::confirm_identity() {
-  if (is_identity_confirmed_) co_return Status();
-  const Status status = co_await check_bucket();
-  co_return status || is_identity_confirmed_ ? Status() : to_unavailable(status.error());
-}
+Future<Status> ArchiveGuard::check_bucket() { return bucket_checks_.join_next_run(); }
 
 Future<Status> ArchiveGuard::check_bucket_if_due() {
-  if (environment_.scheduler.now() < next_check_time_) return make_ready_future(Status());
+  // Also if the first placement map has appeared, which still lacks the record.
+  const store::MapPointer map = catalog_.get_map();
+  if (environment_.scheduler.now() < next_check_time_ &&
+      (!map || map->object_store().id() == record_.id()))
+    return make_ready_future(Status());
   return check_bucket();
+}
+
+Detached ArchiveGuard::check_periodically() {
+  for (Duration delay = 1s;; delay = kDueCheckInterval) {
+    co_await environment_.scheduler.sleep_for(delay);
+    std::ignore = co_await check_bucket_if_due();
+  }
+}
+
+void ArchiveGuard::record_refusal(const Error& error) {
+  is_identity_confirmed_ = is_usable_ = false;
+  next_check_time_ = Time::min();
+  refusal_ = to_unavailable(error);
+  refusal_end_time_ = environment_.scheduler.now() + kRefusalDuration;
+}
+
+Future<Status> ArchiveGuard::require_identity(bool needs_registration) {
+  needs_registration_ |= needs_registration;
+  const auto is_confirmed = [&] {
+    return is_identity_confirmed_ && (!needs_registration || !record_.id().empty());
+  };
+  if (is_confirmed()) co_return Status();
+  if (environment_.scheduler.now() < refusal_end_time_) co_return refusal_;
+  const Status status = co_await identity_checks_.join_next_run();
+  co_return is_confirmed() ? Status() : status;
+}
+
+bool ArchiveGuard::is_other_bucket_in_map() const {
+  const store::MapPointer map = catalog_.get_map();
+  return map && map->has_object_store() && map->object_store().id() != record_.id();
+}
+
+Future<Status> ArchiveGuard::confirm_identity() {
+  Status status = co_await require_identity();
+  if (!status) co_return status;
+  const Result<std::string> bucket_id = co_await id_reads_.join_next_run();
+  if (!bucket_id) co_return bucket_id.error();
+  if (*bucket_id == record_.id() && !is_other_bucket_in_map()) co_return Status();
+  const std::string former_id = record_.id();
+  status = co_await identity_checks_.join_next_run();
+  // The caller's requests can have gone to another bucket although the right one is back.
+  if (status && *bucket_id != record_.id() && !(former_id.empty() && bucket_id->empty()))
+    co_return make_other_bucket_error(record_.id());
+  co_return status;
+}
+
+Future<Status> ArchiveGuard::confirm_removal() {
+  Status status = co_await require_identity();
+  if (status && !bucket_) {
+    if (!record_.id().empty() || is_other_bucket_in_map())
+      status = co_await identity_checks_.join_next_run();
+    if (status && !record_.id().empty()) {
+      status = Error{ErrorCode::kUnavailable,
+                     "the cluster has an object store, which this coordinator's settings lack"};
+    }
+  } else if (status) {
+    auto versioning_check = versioning_checks_.join_next_run();
+    Result<bool> has_unreached_takes = false;
+    // A copy that starts after this list reads the removal from the stores.
+    if (!has_archive_) has_unreached_takes = co_await has_object(kArchivedTakesPrefix);
+    status = co_await versioning_check;
+    if (!has_unreached_takes) {
+      status = has_unreached_takes.error();
+    } else if (*has_unreached_takes) {
+      status = Error{ErrorCode::kUnavailable,
+                     "the object store has archived takes, and this coordinator's settings lack "
+                     "`archive`"};
+    }
+    if (status) status = co_await confirm_identity();
+  }
+  co_return status ? status : store::to_unknown_outcome(status.error());
 }
 
 }  // namespace cuckoo::archive

@@ -1,36 +1,99 @@
 #pragma once
 
-#include "cluster/environment.h"
+#include "archive/bucket_registration.h"
+#include "archive/shared_call.h"
 #include "objects/object_store.h"
 #include "store/client/take_catalog.h"
 
 namespace cuckoo::archive {
 
-/// Checks that the bucket is the cluster's one archive, and that its settings are safe.
+/// Stands between a coordinator and its object store, with or without an archive. It lets no
+/// request reach another bucket than the cluster's, and none of that bucket's answers count.
 class ArchiveGuard {
  public:
-  ArchiveGuard(Environment environment, store::TakeCatalog& catalog, objects::ObjectStore& bucket)
-      : environment_(environment), catalog_(catalog), bucket_(bucket) {}
+  /// `bucket` is null if the coordinator has no object store. It must outlive the guard.
+  ArchiveGuard(Environment environment, store::TakeCatalog& catalog, objects::ObjectStore* bucket,
+               bool has_archive);
 
-  /// Makes the bucket the archive if the cluster has none. Needs etcd.
+  // These are null without a bucket.
+
+  /// Follows each write, deletion, kNotFound and empty list with confirm_identity().
+  objects::ObjectStore* get_store() { return bucket_ ? &confirmed_store_ : nullptr; }
+  /// Like get_store(), for audio that an erasure must remove. Refuses writes while the bucket's
+  /// settings are unsafe.
+  objects::ObjectStore* get_erasable_store() { return bucket_ ? &erasable_store_ : nullptr; }
+  /// For a step of many requests that ends with confirm_identity().
+  objects::ObjectStore* get_unconfirmed_store() { return bucket_ ? &unconfirmed_store_ : nullptr; }
+
+  /// Checks the bucket's identity and settings, and registers it if the cluster has none. Needs
+  /// etcd.
   Future<Status> check_bucket();
   /// Succeeds at once if check_bucket() has succeeded within the last minute.
   Future<Status> check_bucket_if_due();
-  /// Fails unless the bucket is the cluster's archive. Succeeds at once if a check has found that.
+  /// Fails with kUnavailable unless a read that starts after this call finds the cluster's bucket.
   Future<Status> confirm_identity();
+  /// The last step of a deletion or erasure. Fails with kUnknownOutcome if an object store of the
+  /// cluster can still have what this coordinator has removed.
+  Future<Status> confirm_removal();
+
+  /// False unless the last check_bucket() and every confirmation since have found the right bucket.
   [[nodiscard]] bool is_usable() const { return is_usable_; }
+  /// As of the last check. Valid once a request to the bucket has succeeded.
+  [[nodiscard]] const pb::ObjectStoreRecord& get_record() const { return record_; }
 
  private:
-  Future<Status> check_identity();
-  /// Fails if takes have moved, because their archive is then another bucket.
+  enum class Mode { kUnconfirmed, kConfirmed, kErasable };
+
+  class GuardedStore final : public objects::ObjectStore {
+   public:
+    GuardedStore(ArchiveGuard& guard, Mode mode) : guard_(guard), mode_(mode) {}
+    Future<Result<Response>> send_request(Request request) override;
+
+   private:
+    ArchiveGuard& guard_;
+    const Mode mode_;
+  };
+
+  /// Returns an empty id if the bucket has no identity.
+  Future<Result<std::string>> read_bucket_id();
+  Future<Result<bool>> has_object(std::string prefix);
   Future<Status> check_no_take_has_moved();
+  /// Returns the record that makes the bucket with `bucket_id` the cluster's, or an empty one if
+  /// nothing depends on the bucket yet.
+  Future<Result<pb::ObjectStoreRecord>> adopt_bucket(BucketRegistration registration,
+                                                     std::string bucket_id);
+  /// Fails with kConflict if it is to be repeated.
+  Future<Status> try_identity_check();
+  Future<Status> check_identity();
+  Future<Status> check_conditional_writes();
+  Future<Status> check_identity_and_settings();
+  /// Succeeds at once if the last check has found the cluster's bucket.
+  Future<Status> require_identity(bool needs_registration = false);
+  [[nodiscard]] bool is_other_bucket_in_map() const;
+  void record_refusal(const Error& error);
+  Detached check_periodically();
 
   Environment environment_;
   store::TakeCatalog& catalog_;
-  objects::ObjectStore& bucket_;
+  objects::ObjectStore* const bucket_;
+  const bool has_archive_;
+  GuardedStore unconfirmed_store_{*this, Mode::kUnconfirmed};
+  GuardedStore confirmed_store_{*this, Mode::kConfirmed};
+  GuardedStore erasable_store_{*this, Mode::kErasable};
+  SharedCall<Result<std::string>> id_reads_;
+  SharedCall<Status> identity_checks_;
+  SharedCall<Status> bucket_checks_;
+  SharedCall<Status> versioning_checks_;
+  pb::ObjectStoreRecord record_;
+  /// The coordinator archives, or has been asked to write an object.
+  bool needs_registration_;
   bool is_identity_confirmed_ = false;
   bool is_usable_ = false;
   Time next_check_time_ = Time::min();
+  /// Requests get `refusal_` without a new check until `refusal_end_time_`.
+  Error refusal_;
+  Time refusal_end_time_ = Time::min();
+  std::string logged_error_;
 };
 
 /// Returns the id in the bucket's identity document `text`.

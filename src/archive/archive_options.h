@@ -1,5 +1,7 @@
 #pragma once
 
+#include <string>
+
 #include "base/time.h"
 
 namespace cuckoo::archive {
@@ -10,6 +12,8 @@ struct ArchiveOptions {
   /// How long after its end a take stays on the stores. An incomplete one stays until its uploads
   /// have ended, if that is later.
   Duration keep_duration = 24h;
+  /// The bucket's URL or path. A copy of a bucket has the same identity, and differs only in this.
+  std::string location;
 };
 
 }  // namespace cuckoo::archive

@@ -16,6 +16,12 @@ Error make_corruption_error(TakeId take_id, const std::string& file) {
 
 }  // namespace
 
+Error make_lost_take_error(TakeId take_id) {
+  return {ErrorCode::kDataLoss,
+          fmt::format("the archive has lost take {}: object {}{} does not exist",
+                      format_take_id(take_id), make_take_prefix(take_id), make_revision_file(1))};
+}
+
 pb::Manifest Revision::build_manifest() const {
   pb::Manifest manifest = record.manifest();
   for (const pb::ArchivedMember& member : members) {
@@ -92,6 +98,12 @@ Future<Result<TakeListing>> ArchiveReader::list_take(TakeId take_id) {
   const Status status = co_await visit_takes(make_take_prefix(take_id), "", keep_take);
   if (!status) co_return status.error();
   co_return listing;
+}
+
+Future<Result<bool>> ArchiveReader::has_copy_record(TakeId take_id) {
+  const Result<std::string> content = co_await read_object(make_copy_key(take_id));
+  if (!content && !content.has_error(ErrorCode::kDataLoss)) co_return content.error();
+  co_return static_cast<bool>(content);
 }
 
 Future<Result<std::vector<IndexEntry>>> ArchiveReader::list_index(std::string user_hash,

@@ -36,6 +36,8 @@ class ArchiveReader {
   using TakeVisitor = std::function<Future<Result<bool>>(std::vector<TakeListing> takes)>;
   Future<Status> visit_takes(std::string prefix, std::string after_key, TakeVisitor visitor);
   Future<Result<TakeListing>> list_take(TakeId take_id);
+  /// True if the object of make_copy_key() exists.
+  Future<Result<bool>> has_copy_record(TakeId take_id);
   /// Returns the entries of the first `limit` sort keys after `start_after`, or of some more.
   Future<Result<std::vector<IndexEntry>>> list_index(std::string user_hash, std::string start_after,
                                                      size_t limit);
@@ -65,6 +67,8 @@ class ArchiveReader {
 
   objects::ObjectStore& bucket_;
 };
+
+Error make_lost_take_error(TakeId take_id);
 
 /// A failed read has had no effect.
 inline Error to_unavailable(const Error& error) { return {ErrorCode::kUnavailable, error.message}; }

@@ -95,6 +95,13 @@ Future<Status> ArchiveWriter::write_revision(TakeListing& listing, Revision revi
   co_return status;
 }
 
+Future<Status> ArchiveWriter::acknowledge_revision(TakeListing& listing) {
+  if (listing.is_deleted || listing.revisions.empty() || *listing.revisions.rbegin() == 1)
+    return make_ready_future(Status());
+  const std::string file = make_revision_file(*listing.revisions.rbegin());
+  return write_file(listing, make_acknowledgement_file(file), "", "");
+}
+
 Future<Result<std::set<IndexEntry>>> ArchiveWriter::find_masked_entries(TakeListing listing) {
   // A corrupt document must not prevent a removal.
   const auto is_failure = [](const Status& status) {

@@ -23,6 +23,8 @@ class ArchiveWriter {
                              bool is_last);
   /// Writes the members' documents, and then the revision's. Fails with kConflict if that exists.
   Future<Status> write_revision(TakeListing& listing, Revision revision);
+  /// Acknowledges the newest revision, unless it is the first, for which make_copy_key() stands.
+  Future<Status> acknowledge_revision(TakeListing& listing);
 
   /// Writes the tombstone and the erasure records of `removals` that the bucket lacks, and then
   /// deletes all that any record masks, among `entries` too. Returns the take's files from before.

@@ -4,7 +4,6 @@
 
 #include "archive/annotation_files.h"
 #include "archive/stem_part.h"
-#include "cluster/feed_events.h"
 #include "store/client/take_annotations.h"
 #include "store/replica/completeness.h"
 #include "store/replica/manifest_builder.h"
@@ -59,27 +58,31 @@ void describe_member(const pb::Manifest& manifest, const pb::Participant& partic
 
 ArchivedTakes::ArchivedTakes(Environment environment, objects::ObjectStore& bucket,
                              ArchiveGuard& guard)
-    : environment_(environment),
-      bucket_(bucket),
+    : bucket_(bucket),
       guard_(guard),
       reader_(bucket),
       writer_(environment.scheduler, bucket),
+      notes_(environment, bucket),
       revisions_(environment.scheduler, [](const RevisionPointer&) { return 0; }),
       parts_(environment.scheduler, [](const auto& part) { return part->payloads().size(); }),
       part_indexes_(environment.scheduler, [](const pb::PartIndex&) { return 0; }),
       annotations_(environment.scheduler, [](const pb::TakeAnnotations&) { return 0; }) {}
 
 Future<Result<TakeListing>> ArchivedTakes::list_take(pb::TakeState state) {
-  const Status status = co_await guard_.confirm_identity();
-  if (!status) co_return status.error();
   const TakeId take_id = store::to_take_id(state.take());
+  const auto lacks_take = [](const Result<TakeListing>& listing) {
+    return listing && listing->revisions.empty() && !listing->is_deleted;
+  };
   Result<TakeListing> listing = co_await reader_.list_take(take_id);
-  if (!listing) co_return listing;
-  if (store::is_moved(state) && listing->revisions.empty() && !listing->is_deleted) {
-    co_return Error{ErrorCode::kDataLoss,
-                    fmt::format("take {} has moved to the archive, which does not have it",
-                                format_take_id(take_id))};
+  if (lacks_take(listing)) {
+    Result<bool> is_expected = true;
+    if (!store::is_moved(state)) is_expected = co_await reader_.has_copy_record(take_id);
+    if (!is_expected) co_return is_expected.error();
+    // A list that overlaps a deletion can miss both the tombstone and the revisions.
+    if (*is_expected) listing = co_await reader_.list_take(take_id);
+    if (*is_expected && lacks_take(listing)) co_return make_lost_take_error(take_id);
   }
+  if (!listing) co_return listing;
   listing->erased_member_ids.insert(state.erased_member_ids().begin(),
                                     state.erased_member_ids().end());
   co_return listing;
@@ -235,28 +238,46 @@ Future<Status> ArchivedTakes::revise_take(TakeListing listing, pb::Participant p
   Revision revision = **base;
   pb::ArchivedMember& member = revision.members[base_member - (*base)->members.data()];
   describe_member((*base)->build_manifest(), participant, frames, member);
-  if (member.SerializeAsString() == base_member->SerializeAsString()) co_return Status();
+  // The attempt that has saved these frames can have ended before this step.
+  if (member.SerializeAsString() == base_member->SerializeAsString())
+    co_return co_await writer_.acknowledge_revision(listing);
   if (listing.revisions.size() >= kMaxRevisionsBeforeRefusal) {
     co_return Error{ErrorCode::kRateLimited,
                     fmt::format("an archived take accepts uploads until it has {} revisions",
                                 kMaxRevisionsBeforeRefusal)};
   }
+  co_return co_await write_next_revision(std::move(listing), std::move(revision),
+                                         base_member - (*base)->members.data(), std::move(frames));
+}
+
+Future<Status> ArchivedTakes::write_next_revision(TakeListing listing, Revision revision,
+                                                  size_t member_index, pb::StemPage frames) {
+  const TakeId take_id = listing.take_id;
+  pb::ArchivedRevision& record = revision.record;
+  // Every coordinator chooses the same number, so one of two concurrent writers gets a conflict.
+  const uint64_t restore_id = guard_.get_record().restore_id();
+  const uint32_t number = record.manifest().revision() +
+                          (record.restore_id() == restore_id ? 1 : kRestoredRevisionStep);
+  const Result<uint64_t> note_id = co_await notes_.create_note(take_id, number);
+  if (!note_id) co_return note_id.error();
+  record.mutable_manifest()->set_revision(number);
+  record.set_restore_id(restore_id);
+  record.set_note_id(*note_id);
+  pb::ArchivedMember& member = revision.members[member_index];
   member.clear_parts();
   Status status = co_await writer_.write_parts(listing, member, frames, true);
   if (!status) co_return status;
-  const uint32_t number = revision.record.manifest().revision() + 1;
-  revision.record.mutable_manifest()->set_revision(number);
   // No replica has these frames, so they are read back before the client may drop them.
   status = co_await reader_.verify_stem(take_id, member);
   if (status) status = co_await writer_.write_revision(listing, revision);
+  if (status) {
+    status = co_await writer_.acknowledge_revision(listing);
+    if (!status) status = store::to_unknown_outcome(status.error());
+  }
+  // After a failure, the archiver's sweep commits the event.
+  std::ignore = co_await notes_.settle_take_notes(take_id);
   const TakeListing no_removals{take_id};
   std::ignore = co_await writer_.remove_data(no_removals);
-  if (!status) co_return status;
-  cluster::Transaction event;
-  cluster::add_revision_batch(take_id, number, environment_.random() >> 1,
-                              environment_.scheduler.get_wall_time(), event);
-  // The frames are saved, so a failure of etcd does not fail the upload.
-  std::ignore = environment_.key_value_store.commit(event);
   co_return status;
 }
 

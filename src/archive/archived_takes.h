@@ -2,6 +2,7 @@
 
 #include "archive/archive_guard.h"
 #include "archive/archive_writer.h"
+#include "archive/revision_notes.h"
 #include "coordinator/downloads/render_cache.h"
 #include "store/client/store_client.h"
 #include "store/client/take_state.h"
@@ -14,9 +15,10 @@ class ArchivedTakes {
  public:
   using RevisionPointer = std::shared_ptr<const Revision>;
 
+  /// `bucket` must lead to guard.get_store().
   ArchivedTakes(Environment environment, objects::ObjectStore& bucket, ArchiveGuard& guard);
 
-  /// Includes the erasures of `state`. Fails with kDataLoss if a moved take is missing.
+  /// Includes the erasures of `state`. Fails with kDataLoss if a moved or copied take is missing.
   Future<Result<TakeListing>> list_take(pb::TakeState state);
   Future<Result<store::TakeVersion>> get_version(pb::TakeState state);
   Future<Result<pb::TakeAnnotations>> get_annotations(const TakeListing& listing);
@@ -40,12 +42,15 @@ class ArchivedTakes {
   Future<Result<pb::StemPage>> read_frames(TakeListing listing, pb::ArchivedMember member,
                                            Stamp first_stamp, int max_frame_count);
   Future<Status> revise_take(TakeListing listing, pb::Participant participant, pb::StemPage frames);
+  /// Writes `revision`, whose member `member_index` gets `frames` as its stem, as the next one.
+  Future<Status> write_next_revision(TakeListing listing, Revision revision, size_t member_index,
+                                     pb::StemPage frames);
 
-  Environment environment_;
   objects::ObjectStore& bucket_;
   ArchiveGuard& guard_;
   ArchiveReader reader_;
   ArchiveWriter writer_;
+  RevisionNotes notes_;
   coordinator::RenderCache<RevisionPointer> revisions_;
   coordinator::RenderCache<PartPointer> parts_;
   coordinator::RenderCache<pb::PartIndex> part_indexes_;

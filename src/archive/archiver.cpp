@@ -11,8 +11,10 @@ constexpr Duration kIncompleteQueueInterval = 1min;
 constexpr Duration kLateChunkQueueInterval = 5s;
 /// A move waits for about six syncs. This leaves half of one store's concurrent seals to mixers.
 constexpr size_t kArchiveConcurrency = 128;
-/// Leaves a quarter of the S3 back end's threads to readers.
-constexpr size_t kMaxArchiverRequests = 96;
+/// Together, these leave a quarter of the S3 back end's threads to readers.
+constexpr size_t kMaxArchiverRequests = 88;
+constexpr size_t kMaxMergerRequests = 8;
+constexpr Duration kNoteSweepInterval = 5s;
 constexpr Duration kMaxRetryDelay = 10min;
 constexpr Duration kSweepInterval = 1min;
 /// By then, a write that was sent before a removal has arrived or is lost.
@@ -21,17 +23,20 @@ constexpr Duration kPurgeDelay = 1h;
 }  // namespace
 
 Archiver::Archiver(const cluster::NodeDirectory& directory, store::StoreClient& client,
-                   store::TakeCatalog& catalog, objects::ObjectStore& bucket, ArchiveGuard& guard,
-                   ArchiveOptions options)
-    : directory_(directory),
+                   store::TakeCatalog& catalog, ArchiveGuard& guard, ArchiveOptions options)
+    : shares_(catalog.get_environment(), directory),
       client_(client),
       catalog_(catalog),
       scheduler_(catalog.get_environment().scheduler),
-      bucket_(scheduler_, bucket, kMaxArchiverRequests),
+      bucket_(scheduler_, *guard.get_unconfirmed_store(), kMaxArchiverRequests),
+      confirmed_bucket_(scheduler_, *guard.get_store(), kMaxMergerRequests),
       guard_(guard),
       options_(options),
-      mover_(catalog, bucket_, options.is_durable),
-      merger_(catalog, bucket_, guard) {
+      mover_(catalog, bucket_, guard, options.is_durable),
+      merger_(catalog, confirmed_bucket_, guard),
+      comparison_(catalog, [this](TakeId take_id) {
+        return archive_take(take_id, pb::ARCHIVE_QUEUE_CHANGED, "");
+      }) {
   serve_queue(pb::ARCHIVE_QUEUE_CHANGED, kQueueInterval, 0s);
   if (options.is_durable) {
     serve_queue(pb::ARCHIVE_QUEUE_COMPLETE, kQueueInterval, options.keep_duration);
@@ -40,13 +45,18 @@ Archiver::Archiver(const cluster::NodeDirectory& directory, store::StoreClient& 
     serve_queue(pb::ARCHIVE_QUEUE_LATE_CHUNKS, kLateChunkQueueInterval, 0s);
   }
   sweep_bucket();
+  publish_availability();
+  compare_with_bucket();
+  settle_revision_notes();
 }
 
 void collect_metrics(const ArchiveStatus& status, Metrics& metrics) {
   const auto add_metric = [&](const char* name, const char* help, auto value) {
     metrics.push_back({std::string("cuckoo_archive_") + name, help, static_cast<double>(value)});
   };
-  add_metric("unavailable", "1 while the bucket fails, is another one or has unsafe settings",
+  add_metric("unavailable",
+             "1 while the bucket fails, is another one or has unsafe settings, or the archiver "
+             "cannot reach the stores",
              status.is_unavailable);
   add_metric("failing_takes", "Takes whose last copy or move failed", status.failing_take_count);
   add_metric("copied_revisions_total", "Revisions copied to the archive",
@@ -54,28 +64,63 @@ void collect_metrics(const ArchiveStatus& status, Metrics& metrics) {
   add_metric("moved_takes_total", "Takes that the stores have dropped", status.moved_take_count);
 }
 
-std::vector<uint32_t> Archiver::list_own_groups() const {
-  if (directory_.get_self().role() != pb::NODE_ROLE_COORDINATOR) return {};
-  uint32_t coordinator_count = 0;
-  uint32_t own_index = 0;
-  for (const auto& [node_id, node] : directory_.get_nodes()) {
-    if (node_id == directory_.get_self().id()) own_index = coordinator_count;
-    if (node.role() == pb::NODE_ROLE_COORDINATOR) ++coordinator_count;
-  }
-  std::vector<uint32_t> groups;
-  for (uint32_t group_index = 0; group_index < store::kGroupCount; ++group_index) {
-    if (group_index * coordinator_count / store::kGroupCount == own_index)
-      groups.push_back(group_index);
-  }
-  return groups;
+bool Archiver::is_cut_off() const {
+  const size_t answer_count =
+      std::ranges::count_if(store_answers_, [](const auto& entry) { return entry.second; });
+  return 2 * answer_count < store_answers_.size();
 }
 
-Future<Status> Archiver::check_bucket() {
-  const Status status = co_await guard_.check_bucket_if_due();
-  const std::string error = status ? "" : status.error().message;
-  if (std::exchange(bucket_error_, error) != error && !status)
-    log_error("takes stay on the stores, because the archive is unusable: {}", error);
-  co_return status;
+bool Archiver::has_unreachable_group() const {
+  const store::MapPointer map = catalog_.get_map();
+  const auto is_silent = [&](store::StoreIndex index) {
+    const auto entry = store_answers_.find(map->stores(index).address());
+    return entry != store_answers_.end() && !entry->second;
+  };
+  return map && std::ranges::any_of(shares_.list_own_groups(), [&](uint32_t group_index) {
+           return std::ranges::all_of(store::get_replicas(map->groups(group_index)), is_silent);
+         });
+}
+
+void Archiver::record_store_status(const std::string& address, const Status& status) {
+  bool& has_answered = store_answers_.try_emplace(address, true).first->second;
+  if (std::exchange(has_answered, static_cast<bool>(status)) && !status)
+    log_warning("the archiver cannot list the takes of {}: {}", address, status.error().message);
+}
+
+Detached Archiver::publish_availability() {
+  while (true) {
+    co_await scheduler_.sleep_for(kQueueInterval);
+    if (const store::MapPointer map = catalog_.get_map()) {
+      std::set<std::string> addresses;
+      for (const uint32_t group_index : shares_.list_own_groups()) {
+        for (const store::StoreIndex index : store::get_replicas(map->groups(group_index)))
+          addresses.insert(map->stores(index).address());
+      }
+      std::erase_if(store_answers_,
+                    [&](const auto& entry) { return !addresses.contains(entry.first); });
+    }
+    co_await shares_.publish_availability(guard_.is_usable() && !is_cut_off());
+  }
+}
+
+Detached Archiver::compare_with_bucket() {
+  while (true) {
+    co_await scheduler_.sleep_for(kQueueInterval);
+    if (!guard_.is_usable() || !catalog_.get_map()) continue;
+    const std::string bucket_name =
+        objects::hash_content(guard_.get_record().id() + " " + options_.location);
+    // Each cause of a failure is logged where it arises, and the next pass repeats the rest.
+    std::ignore = co_await comparison_.compare_groups(bucket_name, shares_.list_own_groups());
+  }
+}
+
+Detached Archiver::settle_revision_notes() {
+  RevisionNotes notes(catalog_.get_environment(), confirmed_bucket_);
+  while (true) {
+    co_await scheduler_.sleep_for(kNoteSweepInterval);
+    if (std::ranges::count(shares_.list_own_groups(), 0) != 0)
+      std::ignore = co_await notes.settle_all_notes();
+  }
 }
 
 Detached Archiver::serve_queue(pb::ArchiveQueue queue, Duration interval, Duration min_age) {
@@ -85,11 +130,11 @@ Detached Archiver::serve_queue(pb::ArchiveQueue queue, Duration interval, Durati
     std::erase_if(failures_, [&](const auto& entry) {
       return scheduler_.now() > entry.second.retry_time + kMaxRetryDelay;
     });
-    const Status status = co_await check_bucket();
+    const Status status = co_await guard_.check_bucket_if_due();
     const store::MapPointer map = catalog_.get_map();
     if (!status || !map) continue;
     std::map<std::string, pb::ListArchiveQueueRequest> requests;
-    for (const uint32_t group_index : list_own_groups()) {
+    for (const uint32_t group_index : shares_.list_own_groups()) {
       const auto replicas = store::get_replicas(map->groups(group_index));
       auto& request = requests[map->stores(replicas[pass_count % replicas.size()]).address()];
       request.add_groups(group_index);
@@ -108,9 +153,12 @@ Future<Status> Archiver::serve_store(std::string address, pb::ListArchiveQueueRe
     const auto page =
         co_await catalog_.get_environment().transport.call<pb::ListArchiveQueueResponse>(
             address, request, store::kStoreCallTimeout);
+    record_store_status(address, page ? Status() : page.error());
     if (!page) co_return page.error();
-    const auto archive_entry = [&](size_t index) {
-      return archive_take(store::to_take_id(page->takes(index)), request.queue(), address);
+    const auto archive_entry = [&](size_t index) -> Future<Status> {
+      const Result<bool> is_done =
+          co_await archive_take(store::to_take_id(page->takes(index)), request.queue(), address);
+      co_return is_done ? Status() : is_done.error();
     };
     const Status status =
         co_await store::run_concurrently(page->takes_size(), kArchiveConcurrency, archive_entry);
@@ -120,12 +168,12 @@ Future<Status> Archiver::serve_store(std::string address, pb::ListArchiveQueueRe
   co_return Status();
 }
 
-/// Fails only if the bucket is unusable, so that one take does not hold up the others.
-Future<Status> Archiver::archive_take(TakeId take_id, pb::ArchiveQueue queue, std::string address) {
+Future<Result<bool>> Archiver::archive_take(TakeId take_id, pb::ArchiveQueue queue,
+                                            std::string address) {
   if (failures_.contains(take_id) && scheduler_.now() < failures_[take_id].retry_time)
-    co_return Status();
-  const Status bucket_status = co_await check_bucket();
-  if (!bucket_status) co_return bucket_status;
+    co_return false;
+  const Status bucket_status = co_await guard_.check_bucket_if_due();
+  if (!bucket_status) co_return bucket_status.error();
   const auto run_steps = [&]() -> Future<Status> {
     if (queue == pb::ARCHIVE_QUEUE_LATE_CHUNKS)
       co_return co_await merger_.merge_chunks(take_id, address);
@@ -141,25 +189,25 @@ Future<Status> Archiver::archive_take(TakeId take_id, pb::ArchiveQueue queue, st
     moved_take_count_ += *has_moved ? 1 : 0;
     co_return Status();
   };
-  if (!busy_takes_.insert(take_id).second) co_return Status();
+  if (!busy_takes_.insert(take_id).second) co_return false;
   const Status status = co_await run_steps();
   busy_takes_.erase(take_id);
   if (status) {
     failures_.erase(take_id);
-    co_return status;
+    co_return true;
   }
   log_warning("take {} is not archived yet: {}", format_take_id(take_id), status.error().message);
   Failure& failure = failures_[take_id];
   failure.delay = std::clamp(2 * failure.delay, kQueueInterval, kMaxRetryDelay);
   failure.retry_time = scheduler_.now() + failure.delay;
-  co_return Status();
+  co_return false;
 }
 
 Detached Archiver::sweep_bucket() {
   while (true) {
     co_await scheduler_.sleep_for(kSweepInterval);
-    if (std::ranges::count(list_own_groups(), 0) == 0) continue;
-    const Status bucket_status = co_await check_bucket();
+    if (std::ranges::count(shares_.list_own_groups(), 0) == 0) continue;
+    const Status bucket_status = co_await guard_.check_bucket_if_due();
     if (!bucket_status) continue;
     const Status purge_status = co_await repeat_purges();
     const Status expiry_status = co_await delete_expired_takes();
@@ -214,6 +262,7 @@ Future<int64_t> Archiver::find_retention_cutoff() {
 Future<Status> Archiver::delete_expired_takes() {
   const int64_t cutoff_unix_ms = co_await find_retention_cutoff();
   if (cutoff_unix_ms <= 0) co_return Status();
+  ArchiveReader reader(bucket_);
   const auto delete_if_expired = [&](IndexEntry entry) -> Future<Status> {
     const TakeId take_id = entry.get_take_id();
     const Result<pb::Manifest> manifest = co_await client_.get_manifest(take_id);
@@ -223,6 +272,16 @@ Future<Status> Archiver::delete_expired_takes() {
       if (!status) co_return status.has_error(ErrorCode::kNotFound) ? Status() : status;
       co_return co_await bucket_.delete_object(make_index_key(entry));
     }
+    if (manifest.has_error(ErrorCode::kDataLoss)) {
+      // The entry says that the take started before the cutoff.
+      pb::ArchivedRevision record;
+      const Status status = co_await reader.read_document(take_id, make_revision_file(1), record);
+      if (!status && !status.has_error(ErrorCode::kDataLoss)) co_return status;
+      if (status && record.sealed_unix_ms() >= cutoff_unix_ms) co_return Status();
+      const Status outcome = co_await client_.delete_take(take_id);
+      if (!outcome) co_return outcome;
+      co_return co_await bucket_.delete_object(make_index_key(entry));
+    }
     if (!manifest) co_return manifest.error();
     const Result<int64_t> sealed_unix_ms = co_await client_.get_sealed_unix_ms(take_id);
     if (!sealed_unix_ms) co_return sealed_unix_ms.error();
@@ -230,7 +289,6 @@ Future<Status> Archiver::delete_expired_takes() {
       co_return Status();
     co_return co_await client_.delete_take(take_id);
   };
-  ArchiveReader reader(bucket_);
   Status outcome;
   for (std::string start_after = store::make_user_sort_key(cutoff_unix_ms, {});;) {
     const auto entries =

@@ -17,6 +17,7 @@ namespace {
 constexpr size_t kSortKeyBytes = sizeof(int64_t) + store::kEncodedTakeIdBytes;
 /// These digits of a sort key change every 17 minutes, which bounds the size of a directory.
 constexpr size_t kTimeDirectoryDigits = 11;
+constexpr std::string_view kAcknowledgementPrefix = "ack-";
 
 /// Returns the number in `text` between `prefix` and `delimiter`, or the end.
 std::optional<uint32_t> parse_field(std::string_view text, std::string_view prefix,
@@ -58,6 +59,15 @@ std::optional<TakeId> parse_take_key(std::string_view key) {
   return TakeId{*room_id, *number};
 }
 
+std::string make_copy_key(TakeId take_id) {
+  return fmt::format("{}{}/{:010}", kCopiesPrefix, format_room_id(take_id.room_id), take_id.number);
+}
+
+std::optional<TakeId> parse_copy_key(std::string_view key) {
+  if (!key.starts_with(kCopiesPrefix)) return std::nullopt;
+  return parse_take_key(fmt::format("{}{}/", kTakesPrefix, key.substr(kCopiesPrefix.size())));
+}
+
 // Tombstones sort last, so a list that has missed a purged file shows the reason.
 std::string make_erasure_file(MemberId member_id) {
   return fmt::format("tombstone-member-{}", member_id);
@@ -69,6 +79,11 @@ std::string make_revision_file(uint32_t revision) {
 
 std::string make_annotations_file(uint32_t number) {
   return fmt::format("annotations-{:010}.json", number);
+}
+
+// It sorts first, so a list that has it also has the document.
+std::string make_acknowledgement_file(const std::string& file) {
+  return std::string(kAcknowledgementPrefix) + file.substr(0, file.rfind('.'));
 }
 
 std::string make_member_file(MemberId member_id, std::string_view sha256,
@@ -90,11 +105,14 @@ void TakeListing::add_file(std::string file) {
   is_deleted |= file == kTombstoneFile;
   if (const auto member_id = parse_field(file, "tombstone-member-", '/'))
     erased_member_ids.insert(*member_id);
-  if (const auto revision = parse_field(file, "revision-", '.');
-      revision && file == make_revision_file(*revision))
+  const std::string document = file.starts_with(kAcknowledgementPrefix)
+                                   ? file.substr(kAcknowledgementPrefix.size()) + ".json"
+                                   : file;
+  if (const auto revision = parse_field(document, "revision-", '.');
+      revision && document == make_revision_file(*revision))
     revisions.insert(*revision);
-  if (const auto number = parse_field(file, "annotations-", '.');
-      number && file == make_annotations_file(*number))
+  if (const auto number = parse_field(document, "annotations-", '.');
+      number && document == make_annotations_file(*number))
     annotation_numbers.insert(*number);
   files.insert(std::move(file));
 }
@@ -102,7 +120,8 @@ void TakeListing::add_file(std::string file) {
 bool TakeListing::is_masked(const std::string& file) const {
   const std::optional<MemberId> member_id = parse_member_file(file);
   if (member_id) return is_deleted || erased_member_ids.contains(*member_id);
-  return is_deleted && (file.starts_with("revision-") || file.starts_with("annotations-"));
+  return is_deleted && (file.starts_with("revision-") || file.starts_with("annotations-") ||
+                        file.starts_with(kAcknowledgementPrefix));
 }
 
 TakeId IndexEntry::get_take_id() const {

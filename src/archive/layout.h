@@ -12,9 +12,16 @@
 namespace cuckoo::archive {
 
 inline constexpr uint32_t kFormatVersion = 1;
+inline const std::string kArchivePrefix = "archive/";
 inline const std::string kIdentityKey = "archive/identity.json";
+inline const std::string kProbeKey = "archive/probe";
+inline const std::string kCopiesPrefix = "archive/copies/";
 inline const std::string kTakesPrefix = "archive/takes/";
 inline const std::string kPurgesPrefix = "archive/purges/";
+
+/// A restored cluster adds this to a take's revision, to pass those that only the former cluster's
+/// stores had. They make at most one every few seconds, for the seven days of uploads.
+inline constexpr uint32_t kRestoredRevisionStep = 1'000'000;
 
 std::string format_hex(std::string_view bytes);
 std::optional<std::string> parse_hex(std::string_view text);
@@ -23,12 +30,18 @@ std::string make_room_prefix(RoomId room_id);
 std::string make_take_prefix(TakeId take_id);
 /// Returns the take under whose prefix `key` lies.
 std::optional<TakeId> parse_take_key(std::string_view key);
+/// An empty object that says that the take has had a revision in the bucket. It lies outside the
+/// take's prefix, and sorts as that does.
+std::string make_copy_key(TakeId take_id);
+std::optional<TakeId> parse_copy_key(std::string_view key);
 
 // A file is a key without its take's prefix.
 inline const std::string kTombstoneFile = "tombstone";
 std::string make_erasure_file(MemberId member_id);
 std::string make_revision_file(uint32_t revision);
 std::string make_annotations_file(uint32_t number);
+/// An empty file that is written after the document `file`, and so reveals its loss.
+std::string make_acknowledgement_file(const std::string& file);
 /// `sha256` is objects::hash_content() of the file.
 std::string make_member_file(MemberId member_id, std::string_view sha256,
                              std::string_view extension);
@@ -46,6 +59,7 @@ struct TakeListing {
 
   TakeId take_id;
   std::set<std::string> files;
+  /// This and `annotation_numbers` include the documents that are acknowledged but missing.
   std::set<uint32_t> revisions;
   std::set<MemberId> erased_member_ids;
   bool is_deleted = false;

@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include "archive/annotation_files.h"
 #include "cluster/keys.h"
 #include "coordinator/timeout.h"
 #include "store/client/take_annotations.h"
@@ -155,18 +156,20 @@ Future<Result<QuorumState>> StateChecker::check_state(QuorumState current) {
     const bool is_recording = co_await is_open_in_room_record(take_id);
     if (is_recording) co_return current;
   }
-  const Result<ArchivedState> archived = co_await read_archived_state(take_id);
+  const Result<ArchivedState> archived = co_await read_archived_state(current.state);
   if (!archived) co_return archived.error();
   co_return co_await correct_state(std::move(current), archived->listing, archived->annotations);
 }
 
-Future<Result<StateChecker::ArchivedState>> StateChecker::read_archived_state(TakeId take_id) {
-  const Status status = co_await guard_.confirm_identity();
-  if (!status) co_return status.error();
+Future<Result<StateChecker::ArchivedState>> StateChecker::read_archived_state(pb::TakeState state) {
+  const TakeId take_id = store::to_take_id(state.take());
   const Result<TakeListing> listing = co_await reader_.list_take(take_id);
   if (!listing) co_return listing.error();
   Result<pb::TakeAnnotations> annotations = pb::TakeAnnotations();
   if (!listing->is_deleted) annotations = co_await takes_.get_annotations(*listing);
+  if (annotations.has_error(ErrorCode::kDataLoss) && store::is_readable(state) &&
+      !has_uncompared_revision(state, *listing))
+    annotations = co_await write_annotations(bucket_, take_id, state.annotations(), true);
   if (!annotations) co_return annotations.error();
   co_return ArchivedState{*listing, *annotations};
 }

@@ -36,9 +36,8 @@ Future<Result<T>> select_read(Future<Result<T>> checked_read, Future<Result<T>> 
 
 class StateChecker {
  public:
-  StateChecker(store::TakeCatalog& catalog, objects::ObjectStore& bucket, ArchiveGuard& guard,
-               ArchivedTakes& takes)
-      : catalog_(catalog), reader_(bucket), guard_(guard), takes_(takes) {}
+  StateChecker(store::TakeCatalog& catalog, objects::ObjectStore& bucket, ArchivedTakes& takes)
+      : catalog_(catalog), bucket_(bucket), reader_(bucket), takes_(takes) {}
 
   /// Returns the take's state as the bucket corrects it, and gives the stores the removals and
   /// annotations that they lack.
@@ -50,7 +49,7 @@ class StateChecker {
     pb::TakeAnnotations annotations;
   };
 
-  Future<Result<ArchivedState>> read_archived_state(TakeId take_id);
+  Future<Result<ArchivedState>> read_archived_state(pb::TakeState state);
   Future<Result<store::QuorumState>> check_state(store::QuorumState current);
   /// False if etcd is silent.
   Future<bool> is_open_in_room_record(TakeId take_id);
@@ -58,8 +57,8 @@ class StateChecker {
                                                    pb::TakeAnnotations annotations);
 
   store::TakeCatalog& catalog_;
+  objects::ObjectStore& bucket_;
   ArchiveReader reader_;
-  ArchiveGuard& guard_;
   ArchivedTakes& takes_;
 };
 

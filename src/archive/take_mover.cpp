@@ -114,6 +114,7 @@ Future<Status> TakeMover::copy_revision(QuorumState current, pb::Manifest manife
   const uint32_t number = manifest.revision();
   erase_members(manifest, listing.erased_member_ids);
   Revision revision = split_manifest(std::move(manifest), current.state);
+  revision.record.set_restore_id(guard_.get_record().restore_id());
   const auto get_stem_key = [](const pb::ArchivedMember& member) {
     return member.stem().sha256() + std::to_string(member.stem().member_id());
   };
@@ -144,12 +145,13 @@ Future<Result<pb::ArchiveProgress>> TakeMover::copy_revisions(QuorumState curren
   pb::ArchiveProgress progress;
   std::vector<pb::Manifest> manifests;
   for (const uint32_t number : *numbers) {
-    if (listing.revisions.contains(number) && number != numbers->back()) continue;
+    const bool is_copied = listing.files.contains(make_revision_file(number));
+    if (is_copied && number != numbers->back()) continue;
     Result<pb::Manifest> manifest = co_await read_stored_manifest(catalog_, current, number);
     if (!manifest) co_return manifest.error();
     progress.set_revision(number);
     progress.set_awaits_uploads(awaits_uploads(*manifest));
-    if (!listing.revisions.contains(number)) manifests.push_back(std::move(*manifest));
+    if (!is_copied) manifests.push_back(std::move(*manifest));
   }
   if (manifests.empty()) co_return progress;
   const Status index_status =
@@ -180,11 +182,12 @@ Future<Result<pb::ArchiveProgress>> TakeMover::copy_revisions(QuorumState curren
 
 Future<Result<pb::TakeState>> TakeMover::record_progress(TakeId take_id,
                                                          Result<pb::ArchiveProgress> progress,
-                                                         std::set<IndexEntry> entries) {
+                                                         std::set<IndexEntry> entries,
+                                                         bool writes_annotations) {
   const Result<QuorumState> current = co_await catalog_.read_confirmed_state(take_id);
   if (!current) co_return current.error();
   // The state can have expired since a copy began, so the entries are purged in any case.
-  const Result<TakeListing> recorded =
+  Result<TakeListing> recorded =
       co_await writer_.remove_data(list_removals(current->state), std::move(entries));
   if (!recorded) co_return recorded.error();
   if (store::is_open(current->state)) co_return current->state;
@@ -193,12 +196,22 @@ Future<Result<pb::TakeState>> TakeMover::record_progress(TakeId take_id,
   // The bucket can have removals that the stores lack.
   pb::TakeState update = make_removal_state(*recorded);
   if (progress) *update.mutable_archive() = *progress;
-  if (current->state.has_annotations() && !recorded->is_deleted) {
-    auto annotations = co_await write_annotations(bucket_, take_id, current->state.annotations());
-    if (!annotations) co_return annotations.error();
-    *update.mutable_annotations() = *annotations;
-    annotations->clear_mix();
-    *update.mutable_archive()->mutable_annotations() = *annotations;
+  Status status;
+  if (progress && progress->revision() != 0 && !recorded->is_deleted) {
+    status = co_await bucket_.put_object(make_copy_key(take_id), "");
+    if (status) status = co_await writer_.acknowledge_revision(*recorded);
+    if (!status) co_return status.error();
+  }
+  // A failure here must not keep the removals from being recorded, for which every erasure waits.
+  Result<pb::TakeAnnotations> annotations = pb::TakeAnnotations();
+  if (writes_annotations && current->state.has_annotations() && !recorded->is_deleted) {
+    annotations = co_await write_annotations(bucket_, take_id, current->state.annotations(),
+                                             store::is_readable(current->state));
+    if (annotations) {
+      *update.mutable_annotations() = *annotations;
+      annotations->clear_mix();
+      *update.mutable_archive()->mutable_annotations() = *annotations;
+    }
   }
   pb::TakeState state = store::merge_states(current->state, update);
   pb::ArchiveProgress& archive = *state.mutable_archive();
@@ -209,9 +222,27 @@ Future<Result<pb::TakeState>> TakeMover::record_progress(TakeId take_id,
   } else {
     archive.set_erasure_count(state.erased_member_ids_size());
   }
-  const Status status = co_await catalog_.write_state(state);
+  status = co_await guard_.confirm_identity();
+  if (status) status = co_await catalog_.write_state(state);
   if (!status) co_return status.error();
+  if (!annotations) co_return to_unavailable(annotations.error());
   co_return state;
+}
+
+Future<Status> TakeMover::verify_records(pb::TakeState state, TakeListing listing,
+                                         bool replaces_damage) {
+  const TakeListing removals = list_removals(state);
+  if (!std::ranges::includes(listing.erased_member_ids, removals.erased_member_ids) ||
+      std::ranges::any_of(listing.files, std::bind_front(&TakeListing::is_masked, &listing))) {
+    const Result<TakeListing> outcome = co_await writer_.remove_data(removals);
+    if (!outcome) co_return outcome.error();
+  }
+  if (state.has_annotations() || !listing.annotation_numbers.empty()) {
+    const auto annotations =
+        co_await write_annotations(bucket_, listing.take_id, state.annotations(), replaces_damage);
+    if (!annotations) co_return annotations.error();
+  }
+  co_return co_await guard_.confirm_identity();
 }
 
 Future<Result<pb::TakeState>> TakeMover::copy_take_files(QuorumState current, TakeListing listing) {
@@ -227,6 +258,7 @@ Future<Status> TakeMover::move_superseded_take(pb::TakeState state, TakeListing 
     co_return Error{ErrorCode::kConflict,
                     "the stores have lost a revision that the archive has, which is not durable"};
   }
+  const TakeListing bucket_listing = listing;
   listing.erased_member_ids.merge(list_removals(state).erased_member_ids);
   const auto manifests = co_await reader_.verify_take(listing);
   if (!manifests) co_return manifests.error();
@@ -236,6 +268,8 @@ Future<Status> TakeMover::move_superseded_take(pb::TakeState state, TakeListing 
         std::ranges::count(stems, user.member_id(), &pb::Stem::member_id) == 0)
       co_return make_unknown_member_error(user.member_id());
   }
+  const Status status = co_await verify_records(state, bucket_listing, false);
+  if (!status) co_return status;
   co_return co_await catalog_.write_state(make_marker(state));
 }
 
@@ -336,6 +370,7 @@ Future<Result<bool>> TakeMover::move_take(TakeId take_id, pb::ArchiveQueue queue
     if (!state) co_return state.error();
     if (!store::is_readable(*state)) co_return false;
   }
+  if (status) status = co_await verify_records(current->state, *listing, true);
   if (!status) co_return status.error();
   // From here on the bucket is not needed, so its failure cannot leave the take frozen.
   status = co_await finalize_take(*current);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "archive/archive_guard.h"
 #include "archive/archive_writer.h"
 #include "base/semaphore.h"
 #include "store/client/take_catalog.h"
@@ -11,10 +12,12 @@ namespace cuckoo::archive {
 class TakeMover {
  public:
   /// Unless the bucket `is_durable`, copy_take() and record_removals() make the stores drop
-  /// nothing.
-  TakeMover(store::TakeCatalog& catalog, objects::ObjectStore& bucket, bool is_durable)
+  /// nothing. Every write to the stores follows guard.confirm_identity().
+  TakeMover(store::TakeCatalog& catalog, objects::ObjectStore& bucket, ArchiveGuard& guard,
+            bool is_durable)
       : catalog_(catalog),
         bucket_(bucket),
+        guard_(guard),
         reader_(bucket),
         writer_(catalog.get_environment().scheduler, bucket),
         is_durable_(is_durable),
@@ -25,7 +28,7 @@ class TakeMover {
   Future<Result<pb::TakeState>> copy_take(TakeId take_id);
   /// Like copy_take(), but only for the removals.
   Future<Result<pb::TakeState>> record_removals(TakeId take_id) {
-    return record_progress(take_id, pb::ArchiveProgress(), {});
+    return record_progress(take_id, pb::ArchiveProgress(), {}, false);
   }
   /// Verifies the archive's copy, and then has the stores drop the take. Returns false if the take
   /// is not in `queue`, lacks a lost chunk, or has changed meanwhile.
@@ -55,7 +58,11 @@ class TakeMover {
   /// records `progress`.
   Future<Result<pb::TakeState>> record_progress(TakeId take_id,
                                                 Result<pb::ArchiveProgress> progress,
-                                                std::set<IndexEntry> entries);
+                                                std::set<IndexEntry> entries,
+                                                bool writes_annotations = true);
+  /// The last use of the bucket before a move: gives it the erasures and annotations of `state`,
+  /// unless it has them, reads them back, and confirms its identity. `listing` is the bucket's.
+  Future<Status> verify_records(pb::TakeState state, TakeListing listing, bool replaces_damage);
   /// Moves a take that is_superseded(), or that is damaged on the stores. All of its chunks then
   /// count as late ones.
   Future<Status> move_superseded_take(pb::TakeState state, TakeListing listing);
@@ -67,6 +74,7 @@ class TakeMover {
 
   store::TakeCatalog& catalog_;
   objects::ObjectStore& bucket_;
+  ArchiveGuard& guard_;
   ArchiveReader reader_;
   ArchiveWriter writer_;
   const bool is_durable_;

@@ -16,7 +16,7 @@ class UserEraser {
         guard_(guard),
         reader_(bucket),
         writer_(catalog_.get_environment().scheduler, bucket),
-        mover_(catalog_, bucket, is_durable) {}
+        mover_(catalog_, bucket, guard, is_durable) {}
 
   Future<Result<store::UserErasure>> erase_user(std::string user_id);
 

@@ -46,14 +46,16 @@ class CoordinatorService final : public Coordinator {
       : scheduler_(environment.scheduler),
         directory_(directory),
         replicas_(store::create_store_client(environment)),
+        bucket_guard_(environment, replicas_->get_catalog(), options.object_store,
+                      options.archive.has_value()),
         archive_(options.archive
                      ? archive::create_archiving_client(environment, directory, *replicas_,
-                                                        *options.object_store, *options.archive)
+                                                        bucket_guard_, *options.archive)
                      : nullptr),
         store_(archive_ ? archive_.get() : replicas_.get()),
         confirmation_(environment, [this, environment] { return ask_witnesses(environment); }),
         authenticator_(environment.scheduler, options),
-        feed_(environment, directory, {.object_store = options.object_store}),
+        feed_(environment, directory, {.object_store = bucket_guard_.get_store()}),
         barrier_(environment, cluster::kRoomBarrierKey),
         index_(environment, barrier_),
         roster_(environment, directory, index_),
@@ -74,9 +76,11 @@ class CoordinatorService final : public Coordinator {
                   monitor_, feed_),
         member_reader_(confirmation_.get_environment()),
         invitation_api_(confirmation_.get_environment(), authenticator_, room_api_, member_reader_),
-        kept_file_cleaner_(environment.scheduler, directory, take_reader_, options.object_store),
+        kept_file_cleaner_(environment.scheduler, directory, take_reader_,
+                           bucket_guard_.get_store()),
         take_api_(environment.scheduler, *store_, take_reader_, frame_reader_),
         removal_api_(confirmation_, room_eraser_, *store_, take_reader_, kept_file_cleaner_,
+                     bucket_guard_,
                      CdnExpiry(environment, options.cluster_secret, options.cdn_max_age)),
         link_access_(environment.scheduler, take_reader_, options.cdn_max_age),
         link_api_(environment, authenticator_, *store_, take_reader_, member_reader_,
@@ -86,9 +90,9 @@ class CoordinatorService final : public Coordinator {
         render_queue_(environment.scheduler, frame_reader_, std::move(options.render_workers)),
         file_server_(render_queue_),
         download_api_(take_reader_, render_queue_, file_server_),
-        rendition_api_(take_reader_, render_queue_, file_server_, options.object_store,
-                       kept_file_cleaner_),
-        song_api_(environment.random, options.object_store, download_api_, member_reader_),
+        rendition_api_(take_reader_, render_queue_, file_server_,
+                       bucket_guard_.get_erasable_store(), kept_file_cleaner_),
+        song_api_(environment.random, bucket_guard_.get_store(), download_api_, member_reader_),
         upload_api_(environment.scheduler, confirmation_, take_reader_, *store_, room_router_,
                     options.max_overrun),
         api_router_(environment.scheduler, authenticator_, environment.etcd_guard, confirmation_) {
@@ -145,8 +149,10 @@ class CoordinatorService final : public Coordinator {
     api_router_.collect_metrics(metrics);
     file_server_.collect_metrics(metrics);
     for (const WebhookSender& sender : webhook_senders_) sender.collect_metrics(metrics);
-    archive::collect_metrics(archive_ ? archive_->get_archive_status() : archive::ArchiveStatus(),
-                             metrics);
+    archive::collect_metrics(
+        archive_ ? archive_->get_archive_status()
+                 : archive::ArchiveStatus{.is_unavailable = !bucket_guard_.is_usable()},
+        metrics);
     const auto unreachable_count = std::ranges::count_if(
         monitor_.get_mixers(), [](const auto& entry) { return !entry.second->load; });
     metrics.push_back({"cuckoo_coordinator_indexer", "1 if this coordinator keeps the room index",
@@ -204,6 +210,7 @@ class CoordinatorService final : public Coordinator {
   RequestLimiter limiter_{scheduler_, kMaxRequestsPerLoopIteration};
   cluster::NodeDirectory& directory_;
   std::unique_ptr<store::StoreClient> replicas_;
+  archive::ArchiveGuard bucket_guard_;
   std::unique_ptr<archive::ArchivingClient> archive_;
   store::StoreClient* store_;
   cluster::EtcdConfirmation confirmation_;

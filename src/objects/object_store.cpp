@@ -102,8 +102,8 @@ Future<Result<ObjectPage>> ObjectStore::list_objects(std::string prefix, std::st
   co_return std::move(response->page);
 }
 
-Future<Status> ObjectStore::check_settings() {
-  Request request{.kind = Request::Kind::kCheckSettings};
+Future<Status> ObjectStore::check_settings(std::string prefix) {
+  Request request{.kind = Request::Kind::kCheckSettings, .key = std::move(prefix)};
   const Result<Response> response = co_await send_request(std::move(request));
   co_return response ? Status() : response.error();
 }

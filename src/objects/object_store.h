@@ -26,8 +26,8 @@ struct ObjectPage {
 /// A bucket that all coordinators share. Used on one event loop.
 ///
 /// A write is atomic, and is durable and visible to every later read and list once it has
-/// succeeded. One that fails with kUnknownOutcome can still take effect at any later time. Every
-/// call ends within a bounded time, and none is retried.
+/// succeeded. One that fails with kUnknownOutcome can still take effect at any later time. A call
+/// fails once its transfer stalls. A back end repeats it after a transient error, if that is safe.
 ///
 /// Keys obey check_key(). No key may be another's directory, as "a" is of "a/b".
 class ObjectStore {
@@ -46,14 +46,15 @@ class ObjectStore {
                                           size_t limit = kMaxPageKeys);
   /// Succeeds also if `key` does not exist.
   Future<Status> delete_object(std::string key);
-  /// Fails with kConflict if the bucket keeps deleted objects, or deletes objects by itself.
-  Future<Status> check_settings();
+  /// Fails with kConflict if the bucket keeps deleted objects. If `prefix` is not empty, also if it
+  /// can delete objects under that by itself, or make them unreadable.
+  Future<Status> check_settings(std::string prefix = "");
 
   /// One validated call, for back ends and decorators.
   struct Request {
     enum class Kind { kPut, kPutIfAbsent, kGet, kList, kDelete, kCheckSettings };
     Kind kind = Kind::kGet;
-    /// The prefix, for kList.
+    /// The prefix, for kList and kCheckSettings.
     std::string key;
     std::string content;
     /// Empty, or hash_content(content).

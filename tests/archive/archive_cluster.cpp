@@ -31,7 +31,8 @@ ArchiveCluster::Coordinator::Coordinator(ArchiveCluster& cluster, const std::str
       directory(node.get_environment(), make_node_record(id, role)),
       bucket(cluster.bucket, node.process),
       stores(store::create_store_client(node.get_environment())),
-      client(create_archiving_client(node.get_environment(), directory, *stores, bucket, options)) {
+      guard(node.get_environment(), stores->get_catalog(), &bucket, true),
+      client(create_archiving_client(node.get_environment(), directory, *stores, guard, options)) {
   node.process.jump_wall_clock(cluster.clock_offset_);
 }
 

@@ -23,6 +23,7 @@ class ArchiveCluster : public store::StoreCluster {
     cluster::NodeDirectory directory;
     simulator::BucketClient bucket;
     std::unique_ptr<store::StoreClient> stores;
+    ArchiveGuard guard;
     std::unique_ptr<ArchivingClient> client;
   };
 

@@ -74,7 +74,8 @@ class CoordinatorService final : public Service {
         return config::make_setting_error("archive", "needs s3_url or objects_dir");
       options.archive = {
           .is_durable = !context.config.s3_url.empty() || context.config.objects_dir_is_durable,
-          .keep_duration = context.config.archive_keep_s * 1s};
+          .keep_duration = context.config.archive_keep_s * 1s,
+          .location = context.config.s3_url + context.config.objects_dir.string()};
     }
     // One more for the first bytes of a response, and one for temporary files.
     const size_t worker_count = std::clamp<size_t>(platform::get_allowed_cores().size(), 2, 8) + 2;

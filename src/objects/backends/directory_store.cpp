@@ -31,7 +31,7 @@ class ObjectDirectory {
 
   explicit ObjectDirectory(fs::path root) : root_(std::move(root)) {}
 
-  Result<Response> operator()(const Request& request, const std::stop_token& /*stop_token*/) const {
+  Result<Response> operator()(const Request& request, CallProgress& /*progress*/) const {
     Response response;
     Status status;
     switch (request.kind) {

@@ -6,9 +6,11 @@
 #include <charconv>
 #include <pugixml.hpp>
 #include <regex>
+#include <thread>
 
 #include "base/check.h"
 #include "base/text.h"
+#include "objects/backends/lifecycle_rules.h"
 #include "objects/backends/threaded_store.h"
 
 namespace cuckoo::objects {
@@ -17,6 +19,30 @@ namespace {
 constexpr size_t kS3ThreadCount = 128;
 constexpr long kTransferBufferBytes = 120 << 10;
 constexpr Duration kS3ConnectTimeout = 3s;
+constexpr int kS3AttemptCount = 5;
+/// Doubles with each retry.
+constexpr Duration kFirstS3RetryDelay = 25ms;
+
+/// Limits the retries to a tenth of the answered requests, beyond a reserve, so that they do not
+/// add to an overload. Used on several threads at once.
+class RetryBudget {
+ public:
+  void record_answer() { add_credit(1); }
+  bool try_spend_retry() { return add_credit(-kRetryCost); }
+
+ private:
+  static constexpr int kRetryCost = 10;
+  static constexpr int kMaxCredit = 100 * kRetryCost;
+
+  bool add_credit(int amount) {
+    for (int credit = credit_; credit + amount >= 0;) {
+      if (credit_.compare_exchange_weak(credit, std::min(credit + amount, kMaxCredit))) return true;
+    }
+    return false;
+  }
+
+  std::atomic<int> credit_ = kMaxCredit;
+};
 
 struct HttpRequest {
   const char* method = "GET";
@@ -31,6 +57,8 @@ struct HttpRequest {
 struct HttpResponse {
   long status = 0;
   std::string body;
+  /// An earlier attempt of the request can have had an effect.
+  bool is_retried = false;
 
   [[nodiscard]] std::string get_error_code() const {
     pugi::xml_document document;
@@ -63,15 +91,32 @@ size_t reserve_response_body(char* bytes, size_t /*size*/, size_t count, std::st
 }
 
 Error make_status_error(const HttpResponse& response) {
-  const bool is_refused = response.status < 500 && response.status != 409;
+  const bool is_refused = !response.is_retried && response.status < 500 && response.status != 409;
   return {is_refused ? ErrorCode::kUnavailable : ErrorCode::kUnknownOutcome,
           fmt::format("the object store answered with status {} and code {}", response.status,
                       quote_text(response.get_error_code()))};
 }
 
-int is_stop_requested(const std::stop_token* stop_token, curl_off_t, curl_off_t, curl_off_t,
-                      curl_off_t) {
-  return stop_token->stop_requested() ? 1 : 0;
+/// One HTTP request's part of a call's progress.
+struct Transfer {
+  CallProgress& progress;
+  const uint64_t initial_byte_count = progress.byte_count;
+};
+
+int record_transfer_progress(Transfer* transfer, curl_off_t, curl_off_t received_byte_count,
+                             curl_off_t, curl_off_t sent_byte_count) {
+  transfer->progress.byte_count =
+      transfer->initial_byte_count + received_byte_count + sent_byte_count;
+  return transfer->progress.is_abandoned ? 1 : 0;
+}
+
+/// A write is repeated only once the server itself has answered. After a broken connection or a
+/// proxy's error, the first one could still take effect later than the second.
+bool is_retriable(const HttpRequest& request, const Result<HttpResponse>& response) {
+  if (response && (response->status == 500 || response->status == 503 || response->status == 429))
+    return true;
+  return std::string_view(request.method) == "GET" &&
+         (!response || response->status == 502 || response->status == 504);
 }
 
 /// Serves one request.
@@ -81,8 +126,12 @@ class S3Call {
   using Response = ObjectStore::Response;
 
   S3Call(const S3Options& options, const std::string& bucket_url, const std::string& prefix,
-         const std::stop_token& stop_token)
-      : options_(options), bucket_url_(bucket_url), prefix_(prefix), stop_token_(stop_token) {}
+         RetryBudget& retry_budget, CallProgress& progress)
+      : options_(options),
+        bucket_url_(bucket_url),
+        prefix_(prefix),
+        retry_budget_(retry_budget),
+        progress_(progress) {}
 
   [[nodiscard]] Result<Response> serve_request(const Request& request) const {
     const std::string target = "/" + prefix_ + request.key;
@@ -91,7 +140,7 @@ class S3Call {
       case Request::Kind::kList:
         return list_keys(request);
       case Request::Kind::kCheckSettings:
-        return check_settings();
+        return check_settings(request.key);
       case Request::Kind::kPutIfAbsent:
         http.headers.emplace_back("If-None-Match: *");
         [[fallthrough]];
@@ -114,6 +163,10 @@ class S3Call {
     const bool is_deletion = request.kind == Request::Kind::kDelete;
     if (response->status == (is_deletion ? 204 : request.range ? 206 : 200))
       return Response{std::move(response->body)};
+    if (response->status == 412 && response->is_retried) {
+      return Error{ErrorCode::kUnknownOutcome,
+                   fmt::format("object {} exists, perhaps from this request", request.key)};
+    }
     if (response->status == 412) return make_existing_object_error(request.key);
     if (response->status == 416) return make_range_error(request.key);
     if (response->get_error_code() != "NoSuchKey") return make_status_error(*response);
@@ -123,6 +176,25 @@ class S3Call {
 
  private:
   [[nodiscard]] Result<HttpResponse> send_request(const HttpRequest& request) const {
+    Duration delay = kFirstS3RetryDelay;
+    for (int attempt_count = 1;; ++attempt_count, delay *= 2) {
+      Result<HttpResponse> response = send_attempt(request);
+      if (response) response->is_retried = attempt_count > 1;
+      if (!is_retriable(request, response)) {
+        if (response) retry_budget_.record_answer();
+        return response;
+      }
+      if (attempt_count == kS3AttemptCount || progress_.is_abandoned ||
+          !retry_budget_.try_spend_retry())
+        return response;
+      // The clock's last digits spread the retries of requests that have failed together.
+      std::this_thread::sleep_for(delay +
+                                  std::chrono::steady_clock::now().time_since_epoch() % delay);
+      if (progress_.is_abandoned) return response;
+    }
+  }
+
+  [[nodiscard]] Result<HttpResponse> send_attempt(const HttpRequest& request) const {
     // A handle keeps its connection between requests.
     thread_local const std::unique_ptr<CURL, decltype(&curl_easy_cleanup)> handle(
         curl_easy_init(), curl_easy_cleanup);
@@ -153,10 +225,10 @@ class S3Call {
     set_option(CURLOPT_PROXY, "");
     set_option(CURLOPT_NOSIGNAL, 1L);
     set_option(CURLOPT_CONNECTTIMEOUT_MS, static_cast<long>(kS3ConnectTimeout / 1ms));
-    set_option(CURLOPT_TIMEOUT_MS, static_cast<long>(options_.timeout / 1ms));
+    Transfer transfer{progress_};
     set_option(CURLOPT_NOPROGRESS, 0L);
-    set_option(CURLOPT_XFERINFOFUNCTION, is_stop_requested);
-    set_option(CURLOPT_XFERINFODATA, &stop_token_);
+    set_option(CURLOPT_XFERINFOFUNCTION, record_transfer_progress);
+    set_option(CURLOPT_XFERINFODATA, &transfer);
     set_option(CURLOPT_BUFFERSIZE, kTransferBufferBytes);
     set_option(CURLOPT_UPLOAD_BUFFERSIZE, kTransferBufferBytes);
     set_option(CURLOPT_HEADERFUNCTION, reserve_response_body);
@@ -216,7 +288,7 @@ class S3Call {
     return response;
   }
 
-  [[nodiscard]] Result<Response> check_settings() const {
+  [[nodiscard]] Result<Response> check_settings(const std::string& key_prefix) const {
     pugi::xml_document document;
     const auto versioning = get_document("versioning=", "VersioningConfiguration", document);
     if (!versioning) return versioning.error();
@@ -225,14 +297,11 @@ class S3Call {
       return Error{ErrorCode::kConflict,
                    "the bucket has or had versioning, which keeps deleted and erased audio"};
     }
+    if (key_prefix.empty()) return Response();
     const auto lifecycle = get_document("lifecycle=", "LifecycleConfiguration", document);
     if (!lifecycle) return lifecycle.error();
-    if (lifecycle->select_node("Rule[Status='Enabled'][Expiration or "
-                               "Transition[StorageClass='GLACIER' or "
-                               "StorageClass='DEEP_ARCHIVE']]")) {
-      return Error{ErrorCode::kConflict,
-                   "the bucket has a lifecycle rule that deletes objects or makes them unreadable"};
-    }
+    if (const Status status = check_lifecycle_rules(*lifecycle, prefix_ + key_prefix); !status)
+      return status.error();
     return Response();
   }
 
@@ -240,7 +309,8 @@ class S3Call {
   const std::string& bucket_url_;
   /// Empty, or ends with '/'.
   const std::string& prefix_;
-  const std::stop_token& stop_token_;
+  RetryBudget& retry_budget_;
+  CallProgress& progress_;
 };
 
 }  // namespace
@@ -256,11 +326,12 @@ Result<std::unique_ptr<ObjectStore>> open_s3_store(platform::EventLoop& loop, S3
                  "expected https://HOST[:PORT]/BUCKET[/PREFIX], or http:// on loopback"};
   }
   CUCKOO_CHECK(curl_global_init(CURL_GLOBAL_DEFAULT) == CURLE_OK);
-  const auto serve_request =
-      [options, bucket_url = match.str(1), prefix = match[8].matched ? match.str(8) + "/" : ""](
-          const ObjectStore::Request& request, const std::stop_token& stop_token) {
-        return S3Call(options, bucket_url, prefix, stop_token).serve_request(request);
-      };
+  const auto serve_request = [options, bucket_url = match.str(1),
+                              prefix = match[8].matched ? match.str(8) + "/" : "",
+                              retry_budget = std::make_shared<RetryBudget>()](
+                                 const ObjectStore::Request& request, CallProgress& progress) {
+    return S3Call(options, bucket_url, prefix, *retry_budget, progress).serve_request(request);
+  };
   return create_threaded_store(loop, kS3ThreadCount, options.timeout, serve_request);
 }
 

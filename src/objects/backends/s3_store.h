@@ -15,6 +15,7 @@ struct S3Options {
   std::string credentials;
   /// PEM authorities. Empty: the system's.
   std::filesystem::path ca_file;
+  /// For a request that makes no progress.
   Duration timeout = 20s;
 };
 

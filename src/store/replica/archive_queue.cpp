@@ -180,8 +180,9 @@ Future<Result<pb::ListArchiveQueueResponse>> ArchiveQueueService::list_queue(
     return response.last_key().empty();
   };
   const bool lists_recorded_takes = request.queue() == pb::ARCHIVE_QUEUE_RECORDED;
-  if (lists_recorded_takes && (replica_.trust.get_trust() != pb::TRUST_VERIFIED ||
-                               (to_group_set(request.groups()) & ~replica_.get_held_groups()).any()))
+  if (lists_recorded_takes &&
+      (replica_.trust.get_trust() != pb::TRUST_VERIFIED ||
+       (to_group_set(request.groups()) & ~replica_.get_held_groups()).any()))
     co_return Error{ErrorCode::kUnavailable, "the store is not a verified replica of the groups"};
   const auto read_page = [&](DiskReader& reader) {
     if (lists_recorded_takes) return list_recorded_takes(reader, request, response);

@@ -1,0 +1,120 @@
+#include "archive/bucket_comparison.h"
+
+#include "archive/archive.pb.h"
+#include "store/client/concurrency.h"
+
+namespace cuckoo::archive {
+namespace {
+
+/// pb::BucketComparison.
+const std::string kComparisonKey = cluster::kKeyPrefix + "archive_comparison";
+/// Bounds the take ids in memory.
+constexpr size_t kGroupsPerListing = 32;
+/// Leaves most of the archiver's requests to new takes.
+constexpr size_t kComparisonConcurrency = 32;
+
+}  // namespace
+
+Future<Status> BucketComparison::synchronize_progress() {
+  cluster::KeyValueStore& etcd = catalog_.get_environment().key_value_store;
+  const Result<cluster::KeyValue> entry = co_await etcd.get(kComparisonKey);
+  if (!entry) co_return entry.error();
+  pb::BucketComparison progress;
+  if (!progress.ParseFromString(entry->value)) progress.Clear();
+  const bool has_same_name = progress.bucket_name() == bucket_name_;
+  const store::GroupSet stored_groups =
+      has_same_name ? store::to_group_set(progress.compared_groups()) : store::GroupSet();
+  compared_groups_ |= stored_groups;
+  if (!has_same_name || compared_groups_ != stored_groups) {
+    progress.set_bucket_name(bucket_name_);
+    *progress.mutable_compared_groups() = store::to_group_indexes(compared_groups_);
+    cluster::Transaction update{.conditions = {{kComparisonKey, entry->revision}}};
+    update.puts.push_back({kComparisonKey, progress.SerializeAsString()});
+    const Result<cluster::Revision> revision = co_await etcd.commit(std::move(update));
+    // The next call repeats it.
+    if (revision.has_error(ErrorCode::kConflict)) co_return Status();
+    if (!revision) co_return revision.error();
+  }
+  saved_groups_ = compared_groups_;
+  co_return Status();
+}
+
+Future<> BucketComparison::list_takes(std::vector<uint32_t> groups) {
+  const store::MapPointer map = catalog_.get_map();
+  std::map<std::string, pb::ListArchiveQueueRequest> requests;
+  for (const uint32_t group_index : groups) {
+    for (const store::StoreIndex index : store::get_replicas(map->groups(group_index)))
+      requests[map->stores(index).address()].add_groups(group_index);
+  }
+  std::map<uint32_t, std::set<TakeId>> takes;
+  std::map<uint32_t, size_t> answer_counts;
+  const auto list_store = [&](std::string address,
+                              pb::ListArchiveQueueRequest request) -> Future<> {
+    request.set_queue(pb::ARCHIVE_QUEUE_RECORDED);
+    do {
+      const auto page =
+          co_await catalog_.get_environment().transport.call<pb::ListArchiveQueueResponse>(
+              address, request, store::kStoreCallTimeout);
+      if (!page) co_return Unit();
+      for (const pb::TakeKey& key : page->takes())
+        takes[store::get_group_index(key.room_id())].insert(store::to_take_id(key));
+      request.set_start_after(page->last_key());
+    } while (!request.start_after().empty());
+    for (const uint32_t group_index : request.groups()) ++answer_counts[group_index];
+    co_return Unit();
+  };
+  std::vector<Future<>> listings;
+  listings.reserve(requests.size());
+  for (const auto& [address, request] : requests) listings.push_back(list_store(address, request));
+  for (Future<>& listing : listings) co_await listing;
+  for (const auto& [group_index, answer_count] : answer_counts) {
+    if (answer_count >= store::kWriteQuorum)
+      pending_takes_[group_index] = std::move(takes[group_index]);
+  }
+  co_return Unit();
+}
+
+Future<Status> BucketComparison::copy_pending_takes(uint32_t group_index) {
+  std::set<TakeId>& pending_ids = pending_takes_.at(group_index);
+  const std::vector<TakeId> take_ids(pending_ids.begin(), pending_ids.end());
+  const auto copy_entry = [&](size_t index) -> Future<Status> {
+    const Result<bool> is_copied = co_await copy_take_(take_ids[index]);
+    if (!is_copied) co_return is_copied.error();
+    if (*is_copied) pending_ids.erase(take_ids[index]);
+    co_return Status();
+  };
+  const Status status =
+      co_await store::run_concurrently(take_ids.size(), kComparisonConcurrency, copy_entry);
+  if (!pending_ids.empty()) co_return status;
+  pending_takes_.erase(group_index);
+  compared_groups_.set(group_index);
+  co_return status;
+}
+
+Future<Status> BucketComparison::compare_groups(std::string bucket_name,
+                                                std::vector<uint32_t> groups) {
+  if (std::exchange(bucket_name_, bucket_name) != bucket_name) {
+    compared_groups_ = saved_groups_ = {};
+    pending_takes_.clear();
+  }
+  while (true) {
+    std::erase_if(groups, [&](uint32_t group_index) { return compared_groups_[group_index]; });
+    if (groups.empty() && saved_groups_ == compared_groups_) co_return Status();
+    Status status = co_await synchronize_progress();
+    std::erase_if(groups, [&](uint32_t group_index) { return compared_groups_[group_index]; });
+    std::erase_if(pending_takes_, [&](const auto& entry) { return compared_groups_[entry.first]; });
+    if (!status || groups.empty()) co_return status;
+    const auto batch_end = groups.begin() + std::min(groups.size(), kGroupsPerListing);
+    const std::vector<uint32_t> batch(groups.begin(), batch_end);
+    groups.erase(groups.begin(), batch_end);
+    std::vector<uint32_t> unlisted_groups = batch;
+    std::erase_if(unlisted_groups, [&](uint32_t index) { return pending_takes_.contains(index); });
+    co_await list_takes(std::move(unlisted_groups));
+    for (const uint32_t group_index : batch) {
+      if (pending_takes_.contains(group_index)) status = co_await copy_pending_takes(group_index);
+      if (!status) co_return status;
+    }
+  }
+}
+
+}  // namespace cuckoo::archive
