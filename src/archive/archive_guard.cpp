@@ -196,7 +196,8 @@ Future<Status> ArchiveGuard::check_identity_and_settings() {
   const Time start_time = environment_.scheduler.now();
   Status status = co_await identity_checks_.join_next_run();
   if (status && has_archive_) status = co_await check_conditional_writes();
-  if (status) status = co_await bucket_->check_settings(has_archive_ ? kArchivePrefix : "");
+  const std::string permanent_prefix = has_archive_ ? kArchivePrefix : "";
+  if (status) status = co_await bucket_->check_settings(permanent_prefix);
   is_usable_ = status && is_identity_confirmed_;
   next_check_time_ = is_usable_ ? start_time + kBucketCheckInterval : Time::min();
   const std::string error = status ? "" : status.error().message;

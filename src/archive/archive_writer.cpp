@@ -5,6 +5,11 @@
 
 namespace cuckoo::archive {
 
+Error make_unlisted_write_error(const TakeListing& listing, const std::string& file) {
+  return {ErrorCode::kUnknownOutcome, "the object store does not list the written object " +
+                                          make_take_prefix(listing.take_id) + file};
+}
+
 Future<Status> ArchiveWriter::put_empty_objects(std::vector<std::string> keys) {
   const auto put_object = [&](size_t index) { return bucket_.put_object(keys[index], ""); };
   co_return co_await store::run_concurrently(keys.size(), kObjectConcurrency, put_object);
@@ -170,6 +175,9 @@ Future<Result<TakeListing>> ArchiveWriter::remove_data(TakeListing removals,
     // A writer lists the records after its writes, so one of the two sees the other.
     listing = co_await reader_.list_take(removals.take_id);
     if (!listing) co_return listing;
+    for (const std::string& file : record_files) {
+      if (!listing->files.contains(file)) co_return make_unlisted_write_error(*listing, file);
+    }
   }
   const Status status = co_await purge_take(*listing, entries);
   if (!status) co_return status.error();

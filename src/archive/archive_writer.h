@@ -6,6 +6,9 @@
 
 namespace cuckoo::archive {
 
+/// For a write that has gone to another bucket, which was in place only briefly.
+Error make_unlisted_write_error(const TakeListing& listing, const std::string& file);
+
 /// Writes the bucket. Every call can be repeated, and can run beside any other one.
 class ArchiveWriter {
  public:

@@ -270,15 +270,17 @@ Future<Status> ArchivedTakes::write_next_revision(TakeListing listing, Revision 
   // No replica has these frames, so they are read back before the client may drop them.
   status = co_await reader_.verify_stem(take_id, member);
   if (status) status = co_await writer_.write_revision(listing, revision);
-  if (status) {
-    status = co_await writer_.acknowledge_revision(listing);
-    if (!status) status = store::to_unknown_outcome(status.error());
-  }
+  const TakeListing no_removals{take_id};
+  Result<TakeListing> later_listing = co_await writer_.remove_data(no_removals);
   // After a failure, the archiver's sweep commits the event.
   std::ignore = co_await notes_.settle_take_notes(take_id);
-  const TakeListing no_removals{take_id};
-  std::ignore = co_await writer_.remove_data(no_removals);
-  co_return status;
+  if (!status) co_return status;
+  if (!later_listing) co_return store::to_unknown_outcome(later_listing.error());
+  const std::string file = make_revision_file(number);
+  if (!later_listing->is_deleted && !later_listing->files.contains(file))
+    co_return make_unlisted_write_error(listing, file);
+  status = co_await writer_.acknowledge_revision(*later_listing);
+  co_return status ? status : store::to_unknown_outcome(status.error());
 }
 
 Future<Status> ArchivedTakes::add_to_take(pb::TakeState state, pb::Participant participant,

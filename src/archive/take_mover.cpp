@@ -154,8 +154,10 @@ Future<Result<pb::ArchiveProgress>> TakeMover::copy_revisions(QuorumState curren
     if (!is_copied) manifests.push_back(std::move(*manifest));
   }
   if (manifests.empty()) co_return progress;
-  const Status index_status =
-      co_await writer_.write_index_entries(list_index_entries(current.state));
+  // No erasure would reach a copy in another bucket.
+  Status index_status = co_await guard_.confirm_identity();
+  if (index_status)
+    index_status = co_await writer_.write_index_entries(list_index_entries(current.state));
   if (!index_status) co_return index_status.error();
   // An erasure that has missed those entries has reached the stores before this read.
   const Result<QuorumState> later = co_await catalog_.read_confirmed_state(listing.take_id);
@@ -198,6 +200,8 @@ Future<Result<pb::TakeState>> TakeMover::record_progress(TakeId take_id,
   if (progress) *update.mutable_archive() = *progress;
   Status status;
   if (progress && progress->revision() != 0 && !recorded->is_deleted) {
+    const std::string file = make_revision_file(progress->revision());
+    if (!recorded->files.contains(file)) co_return make_unlisted_write_error(*recorded, file);
     status = co_await bucket_.put_object(make_copy_key(take_id), "");
     if (status) status = co_await writer_.acknowledge_revision(*recorded);
     if (!status) co_return status.error();

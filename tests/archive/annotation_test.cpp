@@ -39,8 +39,9 @@ TEST(ArchivedAnnotations, AreWrittenInARestoredClusterAndEndWithTheTake) {
     ASSERT_TRUE(overwrite_mix(*cluster, cluster->get_client(), take_id, std::to_string(number)));
   EXPECT_EQ(read_take_annotations(*cluster, take_id).mix(), "20");
   EXPECT_TRUE(cluster->verify_take(take_id));
-  const std::vector<std::string> keys = cluster->find_objects("annotations-");
+  const std::vector<std::string> keys = cluster->find_objects("/annotations-");
   ASSERT_EQ(keys.size(), 4);
+  ASSERT_EQ(cluster->find_objects("/ack-annotations-").size(), 4);
 
   cluster->bucket.objects[keys.back()][90] ^= 1;
   EXPECT_EQ(cluster->verify_bucket()->damaged_take_count, 1);

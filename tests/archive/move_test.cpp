@@ -50,10 +50,12 @@ TEST(ArchiveMove, TakesTheDocumentedNumberOfRequests) {
   ASSERT_TRUE(cluster.wait_until_moved({cluster.record_take()}));
   cluster.run_for(5s);
   constexpr uint64_t kSingerCount = 2;
-  const std::map<RequestKind, uint64_t> expected{{RequestKind::kPut, 1 + 3 * kSingerCount},
-                                                 {RequestKind::kPutIfAbsent, 1},
-                                                 {RequestKind::kGet, 2 + 3 * kSingerCount},
-                                                 {RequestKind::kList, 3}};
+  constexpr uint64_t kIdentityReadCount = 3;
+  const std::map<RequestKind, uint64_t> expected{
+      {RequestKind::kPut, 2 + 3 * kSingerCount},
+      {RequestKind::kPutIfAbsent, 1},
+      {RequestKind::kGet, 2 + 3 * kSingerCount + kIdentityReadCount},
+      {RequestKind::kList, 3}};
   EXPECT_EQ(cluster.bucket.request_counts, expected);
 }
 
@@ -147,7 +149,7 @@ TEST(SlowArchiveMove, KeepsTheReplicasUntilEveryObjectReadsBack) {
         object->second[object->second.size() / 2] ^= 1;
       }
       const auto report = cluster.verify_bucket();
-      EXPECT_EQ(report->damaged_take_count + report->unfinished_take_count, 1);
+      EXPECT_EQ(report->damaged_take_count, 1);
       // The bucket acknowledges that object's writes and loses them.
       const auto damaged_objects = cluster.bucket.objects;
       cluster.bucket.request_hook = [&](const auto&) {
@@ -314,7 +316,11 @@ TEST(ArchiveUpload, MakesTheRevisionThatTheStoresWould) {
   const std::string expected = resident.describe_answers({take_id});
   EXPECT_THAT(expected, testing::HasSubstr("missing_ranges"));
   EXPECT_EQ(moved.describe_answers({take_id}), expected);
-  EXPECT_EQ(restored->describe_answers({take_id}), expected);
+  pb::Manifest manifest = *restored->wait_for(restored->get_client().get_manifest(take_id));
+  EXPECT_EQ(manifest.revision(), 1 + kRestoredRevisionStep);
+  manifest.set_revision(2);
+  EXPECT_THAT(expected, testing::StartsWith(manifest.ShortDebugString() + "\n"));
+  EXPECT_EQ(*restored->read_take(take_id), *moved.read_take(take_id));
 }
 
 TEST(ArchiveUpload, KeepsBothOfTwoConcurrentUploads) {
@@ -458,8 +464,8 @@ TEST(ArchiveSettings, AnotherBucketOrNoneGivesErrorsAndNotAbsence) {
   cluster.start_coordinators();
   ASSERT_TRUE(cluster.wait_until_moved({take_id}));
   cluster.bucket.objects.clear();
-  EXPECT_TRUE(
-      cluster.wait_for(cluster.get_client().get_manifest(take_id)).has_error(ErrorCode::kDataLoss));
+  EXPECT_TRUE(cluster.wait_for(cluster.get_client().get_manifest(take_id))
+                  .has_error(ErrorCode::kUnavailable));
   cluster.run_for(70s);
   const TakeId later_take_id = cluster.record_take();
   EXPECT_FALSE(cluster.wait_until_moved({later_take_id}, 20s));

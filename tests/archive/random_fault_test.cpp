@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include "archive/archive.pb.h"
 #include "archive/layout.h"
 #include "store/client/take_state.h"
 #include "tests/archive/archive_cluster.h"
@@ -22,9 +23,13 @@ class ArchiveFaultRun {
   /// Also saves mixes and revokes links, beside all other calls.
   void enable_annotations() { annotates_takes_ = true; }
 
+  /// Also replaces the bucket for a while or for good, and damages objects of takes on the stores.
+  void enable_bucket_changes() { changes_bucket_ = true; }
+
   void run_rounds() {
     for (int round = 0; round < 40 && !testing::Test::HasFailure(); ++round) {
       if (draw_index(2) == 0) inject_fault();
+      if (changes_bucket_) change_bucket();
       run_operation();
       if (annotates_takes_) start_annotation_calls();
       // Short delays hit the steps of a move, which begin once a second.
@@ -45,6 +50,8 @@ class ArchiveFaultRun {
     Removal deletion = Removal::kNone;
     Removal erasure = Removal::kNone;
     uint32_t next_frame_index = 20;
+    /// The bucket can have more than the stores.
+    bool is_in_rollback = false;
     /// Member 1's stem, by revision.
     std::map<uint32_t, std::string> stem_hashes;
     std::shared_ptr<store::AnnotationHistory> annotations =
@@ -101,6 +108,75 @@ class ArchiveFaultRun {
     }
   }
 
+  void change_bucket() {
+    restore_bucket();
+    switch (draw_index(10)) {
+      case 0:
+        real_objects_ = std::exchange(cluster_.bucket.objects, {});
+        return;
+      case 1:
+        real_objects_ = std::exchange(cluster_.bucket.objects, make_foreign_objects());
+        return;
+      case 2:
+        return switch_to_copy();
+      case 3:
+      case 4:
+        return damage_object();
+      default:
+        return;
+    }
+  }
+
+  void restore_bucket() {
+    if (real_objects_) cluster_.bucket.objects = *std::exchange(real_objects_, std::nullopt);
+  }
+
+  static std::map<std::string, std::string> make_foreign_objects() {
+    pb::ArchiveIdentity identity;
+    identity.set_format_version(kFormatVersion);
+    identity.set_id("another cluster");
+    return {{kIdentityKey, encode_document(identity)}};
+  }
+
+  /// The copy has none of the takes that are on the stores. It must get them before a rollback.
+  void switch_to_copy() {
+    end_faults();
+    cluster_.stop_coordinators();
+    cluster_.run_for(20s);
+    for (const Take& take : takes_) {
+      if (!store::is_readable(cluster_.read_state(take.id)) || take.is_in_rollback) continue;
+      std::erase_if(cluster_.bucket.objects, [&](const auto& object) {
+        return parse_take_key(object.first) == take.id || object.first == make_copy_key(take.id);
+      });
+    }
+    options_.location += "-copy";
+    cluster_.start_coordinators(options_);
+    cluster_.run_for(30s);
+  }
+
+  /// Of a take whose move has not begun, so that the stores can replace it.
+  void damage_object() {
+    if (takes_.empty()) return;
+    end_faults();
+    cluster_.stop_coordinators();
+    cluster_.run_for(20s);
+    const Take& take = takes_[draw_index(takes_.size())];
+    const pb::TakeState state = cluster_.read_state(take.id);
+    std::vector<std::string> keys = cluster_.find_objects(make_take_prefix(take.id));
+    std::erase_if(keys, [](const std::string& key) {
+      return !key.ends_with(".opus") && key.find("/annotations-") == std::string::npos;
+    });
+    if (store::is_readable(state) && !state.archive().is_frozen() && !take.is_in_rollback &&
+        !keys.empty()) {
+      const std::string& key = keys[draw_index(keys.size())];
+      cluster_.bucket.objects[key].pop_back();
+      if (draw_index(2) == 0) cluster_.bucket.objects.erase(key);
+      // The stores have the only intact copy from here on.
+      has_damaged_object_ = true;
+    }
+    cluster_.start_coordinators(options_);
+  }
+
   void start_annotation_calls() {
     const Take& take = takes_[takes_.size() - 1 - draw_index(1 + draw_index(takes_.size()))];
     for (size_t call_count = draw_index(5); call_count != 0; --call_count)
@@ -109,6 +185,7 @@ class ArchiveFaultRun {
 
   /// Outlasts the delayed writes. A restart forgets the delays of the retries.
   void end_faults() {
+    restore_bucket();
     cluster_.bucket.faults = {};
     cluster_.run_for(40s);
     cluster_.start_coordinators(options_);
@@ -116,6 +193,7 @@ class ArchiveFaultRun {
 
   /// The archive has everything by then, so the old disks may change no answer.
   void roll_back_archived_writes() {
+    if (has_damaged_object_) return;
     if (old_images_.empty()) return void(old_images_ = cluster_.copy_disks());
     end_faults();
     cluster_.run_for(20s);
@@ -138,6 +216,7 @@ class ArchiveFaultRun {
 
   /// A newer disk would show that the others have lost writes, and the group would wait.
   void restore_disks(const ArchiveCluster::DiskImages& images) {
+    for (Take& take : takes_) take.is_in_rollback = true;
     cluster_.restore_disks(images);
     old_image_ = images[target_index_];
   }
@@ -239,12 +318,16 @@ class ArchiveFaultRun {
   }
 
   ArchiveCluster cluster_;
-  const ArchiveOptions options_;
+  ArchiveOptions options_;
   const size_t target_index_;
   harness::SimulatedDisk::Image old_image_;
   ArchiveCluster::DiskImages old_images_;
   std::vector<Take> takes_;
   bool annotates_takes_ = false;
+  bool changes_bucket_ = false;
+  bool has_damaged_object_ = false;
+  /// While another bucket is in place.
+  std::optional<std::map<std::string, std::string>> real_objects_;
 };
 
 TEST(SlowArchiveFaults, LoseNothingAndBringNothingBack) {
@@ -255,6 +338,15 @@ TEST(SlowArchiveFaults, LoseNoAnnotation) {
   store::run_seeds("1-6", [](uint64_t seed) {
     ArchiveFaultRun run(seed);
     run.enable_annotations();
+    run.run_rounds();
+  });
+}
+
+TEST(SlowArchiveFaults, LoseNothingInAnEmptyForeignCopiedOrDamagedBucket) {
+  store::run_seeds("1-12", [](uint64_t seed) {
+    ArchiveFaultRun run(seed);
+    run.enable_bucket_changes();
+    if (seed % 2 == 0) run.enable_annotations();
     run.run_rounds();
   });
 }

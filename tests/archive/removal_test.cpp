@@ -307,6 +307,7 @@ std::map<std::string, std::string> make_interrupted_copy(TakeId take_id) {
                             return object.first.ends_with("/revision-0000000001.json");
                           }),
             1);
+  EXPECT_EQ(cluster.bucket.objects.erase(make_copy_key(take_id)), 1);
   return cluster.bucket.objects;
 }
 

@@ -233,7 +233,8 @@ void register_up_command(CLI::App& app, Context& context) {
                 "Serve phones on this machine's network, over HTTPS with a certificate of its own")
       ->excludes(ipv6);
   command.add_option("--lan-ip", options->lan_ip, "As --lan, on this IPv4 address")->excludes(ipv6);
-  command.add_flag("--archive", cluster.archives_takes, "Copy finished takes to DATA_DIR/objects");
+  command.add_flag("--archive", cluster.archives_takes,
+                   "Copy finished takes to DATA_DIR/objects; implied once a take is there");
   command.add_option("--mixer-threads", cluster.mixer_thread_count, "Mix threads per mixer")
       ->check(CLI::Range(1, 256));
   command.add_option("--webhook-dir", options->webhook_directory, "As for `cuckoo coordinator`");

@@ -94,7 +94,10 @@ Status LocalCluster::plan_node(Role role, size_t index) {
   config.threads = options_.mixer_thread_count;
   config.data_dir = node.process.get_data_directory();
   config.objects_dir = directory_ / "objects";
-  config.archive = options_.archives_takes;
+  // Without the setting, deletions and erasures could not reach the takes that are archived.
+  std::error_code ignored;
+  config.archive =
+      options_.archives_takes || exists(config.objects_dir / "archive" / "takes", ignored);
   for (std::string* setting :
        {&config.listen, &config.metrics_listen, config.media_listen.data()}) {
     *setting = format_socket_address(*address);
