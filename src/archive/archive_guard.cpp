@@ -49,7 +49,7 @@ ArchiveGuard::ArchiveGuard(Environment environment, store::TakeCatalog& catalog,
       catalog_(catalog),
       bucket_(bucket),
       has_archive_(has_archive),
-      id_reads_(environment.scheduler, [this] { return read_bucket_id(); }),
+      id_reads_(environment.scheduler, [this] { return read_bucket_id(record_.claim_id()); }),
       identity_checks_(environment.scheduler, [this] { return check_identity(); }),
       bucket_checks_(environment.scheduler, [this] { return check_identity_and_settings(); }),
       versioning_checks_(environment.scheduler, [this] { return bucket_->check_settings(); }),
@@ -77,9 +77,9 @@ Future<Result<objects::ObjectStore::Response>> ArchiveGuard::GuardedStore::send_
   co_return is_write ? store::to_unknown_outcome(status.error()) : status.error();
 }
 
-Future<Result<std::string>> ArchiveGuard::read_bucket_id() {
+Future<Result<std::string>> ArchiveGuard::read_bucket_id(uint64_t claim_id) {
   for (int attempt_count = 1;; ++attempt_count) {
-    const Result<std::string> text = co_await bucket_->get_object(kIdentityKey);
+    const Result<std::string> text = co_await bucket_->get_object(make_claim_key(claim_id));
     if (text.has_error(ErrorCode::kNotFound)) co_return std::string();
     if (!text) co_return to_unavailable(text.error());
     const Result<std::string> bucket_id = parse_archive_id(*text);
@@ -136,32 +136,68 @@ Future<Result<pb::ObjectStoreRecord>> ArchiveGuard::adopt_bucket(BucketRegistrat
   co_return record;
 }
 
+Future<Status> ArchiveGuard::compare_with_record(pb::ObjectStoreRecord record,
+                                                 std::string bucket_id) {
+  Error error = make_other_bucket_error(record.id());
+  if (bucket_id == record.id()) {
+    const Result<std::string> claimed_id = co_await read_bucket_id(record.claim_id());
+    if (!claimed_id) co_return claimed_id.error();
+    if (*claimed_id == record.id()) co_return Status();
+    error.message = fmt::format(
+        "the object store is not the cluster's archive, but a former or outdated copy without {}",
+        make_claim_key(record.claim_id()));
+  }
+  record_refusal(error);
+  co_return error;
+}
+
+Future<Result<uint64_t>> ArchiveGuard::write_claim(std::string bucket_id) {
+  const uint64_t claim_id = environment_.random() | 1;
+  const Status status =
+      co_await bucket_->put_object(make_claim_key(claim_id), encode_identity(bucket_id));
+  if (!status) co_return status.error();
+  // A claim that has gone to another bucket would lock every coordinator out of the right one.
+  for (int count = 0; count < 2; ++count) {
+    const Result<std::string> read_id = co_await read_bucket_id(count == 0 ? 0 : claim_id);
+    if (!read_id) co_return read_id.error();
+    if (*read_id != bucket_id) co_return make_other_bucket_error(bucket_id);
+  }
+  co_return claim_id;
+}
+
 Future<Status> ArchiveGuard::try_identity_check() {
   const Result<BucketRegistration> registration =
       co_await read_bucket_registration(environment_.key_value_store);
   if (!registration && (!bucket_ || record_.id().empty())) co_return registration.error();
   // While etcd is unreachable, the last record still tells whether the bucket is back.
   pb::ObjectStoreRecord record = registration ? registration->record : record_;
+  if (!initial_claim_id_) initial_claim_id_ = record.claim_id();
   if (registration && registration->is_replacement_requested) record.Clear();
   if (!bucket_) {
     record_ = record;
     is_identity_confirmed_ = true;
     co_return Status();
   }
-  const Result<std::string> bucket_id = co_await read_bucket_id();
+  const Result<std::string> bucket_id = co_await read_bucket_id(0);
   if (!bucket_id) co_return bucket_id.error();
-  if (!record.id().empty()) {
-    record_ = record;
-    is_identity_confirmed_ = *bucket_id == record.id();
-    if (!is_identity_confirmed_) {
-      record_refusal(make_other_bucket_error(record.id()));
-      co_return refusal_;
-    }
-    if (!registration) co_return registration.error();
-  } else {
+  const bool is_adoption = record.id().empty();
+  if (is_adoption) {
     const Result<pb::ObjectStoreRecord> adopted = co_await adopt_bucket(*registration, *bucket_id);
     if (!adopted) co_return adopted.error();
     record = *adopted;
+  } else {
+    const Status status = co_await compare_with_record(record, *bucket_id);
+    // Also after a refusal, so that no confirmation accepts a former record's bucket.
+    if (status || !is_identity_confirmed_) record_ = record;
+    if (!status) co_return status;
+    is_identity_confirmed_ = true;
+    if (!registration) co_return registration.error();
+  }
+  if (!record.id().empty() && (is_adoption || !has_new_claim(record))) {
+    const Result<uint64_t> claim_id = co_await write_claim(record.id());
+    if (!claim_id) co_return claim_id.error();
+    record.set_claim_id(*claim_id);
+    if (is_adoption) record.set_adoption_id(*claim_id);
   }
   if (auto update = registration->plan_update(record, environment_.scheduler.get_wall_time())) {
     const auto revision = co_await environment_.key_value_store.commit(std::move(*update));
@@ -211,10 +247,10 @@ Future<Status> ArchiveGuard::check_identity_and_settings() {
 Future<Status> ArchiveGuard::check_bucket() { return bucket_checks_.join_next_run(); }
 
 Future<Status> ArchiveGuard::check_bucket_if_due() {
-  // Also if the first placement map has appeared, which still lacks the record.
+  // Also if the record has changed, or the first placement map has appeared, which lacks it.
   const store::MapPointer map = catalog_.get_map();
   if (environment_.scheduler.now() < next_check_time_ &&
-      (!map || map->object_store().id() == record_.id()))
+      (!map || map->object_store().claim_id() == record_.claim_id()))
     return make_ready_future(Status());
   return check_bucket();
 }
@@ -236,7 +272,7 @@ void ArchiveGuard::record_refusal(const Error& error) {
 Future<Status> ArchiveGuard::require_identity(bool needs_registration) {
   needs_registration_ |= needs_registration;
   const auto is_confirmed = [&] {
-    return is_identity_confirmed_ && (!needs_registration || !record_.id().empty());
+    return is_identity_confirmed_ && (!needs_registration || has_new_claim(record_));
   };
   if (is_confirmed()) co_return Status();
   if (environment_.scheduler.now() < refusal_end_time_) co_return refusal_;
@@ -244,9 +280,9 @@ Future<Status> ArchiveGuard::require_identity(bool needs_registration) {
   co_return is_confirmed() ? Status() : status;
 }
 
-bool ArchiveGuard::is_other_bucket_in_map() const {
+bool ArchiveGuard::is_other_record_in_map() const {
   const store::MapPointer map = catalog_.get_map();
-  return map && map->has_object_store() && map->object_store().id() != record_.id();
+  return map && map->has_object_store() && map->object_store().claim_id() != record_.claim_id();
 }
 
 Future<Status> ArchiveGuard::confirm_identity() {
@@ -254,7 +290,7 @@ Future<Status> ArchiveGuard::confirm_identity() {
   if (!status) co_return status;
   const Result<std::string> bucket_id = co_await id_reads_.join_next_run();
   if (!bucket_id) co_return bucket_id.error();
-  if (*bucket_id == record_.id() && !is_other_bucket_in_map()) co_return Status();
+  if (*bucket_id == record_.id() && !is_other_record_in_map()) co_return Status();
   const std::string former_id = record_.id();
   status = co_await identity_checks_.join_next_run();
   // The caller's requests can have gone to another bucket although the right one is back.
@@ -266,7 +302,7 @@ Future<Status> ArchiveGuard::confirm_identity() {
 Future<Status> ArchiveGuard::confirm_removal() {
   Status status = co_await require_identity();
   if (status && !bucket_) {
-    if (!record_.id().empty() || is_other_bucket_in_map())
+    if (!record_.id().empty() || is_other_record_in_map())
       status = co_await identity_checks_.join_next_run();
     if (status && !record_.id().empty()) {
       status = Error{ErrorCode::kUnavailable,

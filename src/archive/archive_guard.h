@@ -54,8 +54,13 @@ class ArchiveGuard {
     const Mode mode_;
   };
 
-  /// Returns an empty id if the bucket has no identity.
-  Future<Result<std::string>> read_bucket_id();
+  /// Returns an empty id if the bucket lacks the object of make_claim_key().
+  Future<Result<std::string>> read_bucket_id(uint64_t claim_id);
+  /// Fails with kUnavailable unless the bucket, whose identity has `bucket_id`, is that of
+  /// `record`.
+  Future<Status> compare_with_record(pb::ObjectStoreRecord record, std::string bucket_id);
+  /// Returns the id of a new claim, which is in the bucket with `bucket_id`.
+  Future<Result<uint64_t>> write_claim(std::string bucket_id);
   Future<Result<bool>> has_object(std::string prefix);
   Future<Status> check_no_take_has_moved();
   /// Returns the record that makes the bucket with `bucket_id` the cluster's, or an empty one if
@@ -69,7 +74,10 @@ class ArchiveGuard {
   Future<Status> check_identity_and_settings();
   /// Succeeds at once if the last check has found the cluster's bucket.
   Future<Status> require_identity(bool needs_registration = false);
-  [[nodiscard]] bool is_other_bucket_in_map() const;
+  [[nodiscard]] bool is_other_record_in_map() const;
+  [[nodiscard]] bool has_new_claim(const pb::ObjectStoreRecord& record) const {
+    return initial_claim_id_ && record.claim_id() != *initial_claim_id_;
+  }
   void record_refusal(const Error& error);
   Detached check_periodically();
 
@@ -88,6 +96,10 @@ class ArchiveGuard {
   /// The coordinator archives, or has been asked to write an object.
   bool needs_registration_;
   bool is_identity_confirmed_ = false;
+  /// The first one that this process has read. It writes nothing until a later one is registered,
+  /// so that from then on no coordinator uses an earlier copy of the bucket, or the original of a
+  /// copy.
+  std::optional<uint64_t> initial_claim_id_;
   bool is_usable_ = false;
   Time next_check_time_ = Time::min();
   /// Requests get `refusal_` without a new check until `refusal_end_time_`.

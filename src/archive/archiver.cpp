@@ -107,8 +107,8 @@ Detached Archiver::compare_with_bucket() {
   while (true) {
     co_await scheduler_.sleep_for(kQueueInterval);
     if (!guard_.is_usable() || !catalog_.get_map()) continue;
-    const std::string bucket_name =
-        objects::hash_content(guard_.get_record().id() + " " + options_.location);
+    const std::string bucket_name = objects::hash_content(
+        fmt::format("{} {}", guard_.get_record().adoption_id(), options_.location));
     // Each cause of a failure is logged where it arises, and the next pass repeats the rest.
     std::ignore = co_await comparison_.compare_groups(bucket_name, shares_.list_own_groups());
   }

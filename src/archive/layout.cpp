@@ -43,6 +43,10 @@ std::optional<std::string> parse_hex(std::string_view text) {
   return boost::algorithm::unhex(std::string(text));
 }
 
+std::string make_claim_key(uint64_t claim_id) {
+  return claim_id == 0 ? kIdentityKey : fmt::format("{}claims/{:016x}", kArchivePrefix, claim_id);
+}
+
 std::string make_room_prefix(RoomId room_id) {
   return kTakesPrefix + format_room_id(room_id) + "/";
 }

@@ -26,6 +26,9 @@ inline constexpr uint32_t kRestoredRevisionStep = 1'000'000;
 std::string format_hex(std::string_view bytes);
 std::optional<std::string> parse_hex(std::string_view text);
 
+/// A copy of the identity, for ObjectStoreRecord.claim_id. For 0, that is the identity itself.
+std::string make_claim_key(uint64_t claim_id);
+
 std::string make_room_prefix(RoomId room_id);
 std::string make_take_prefix(TakeId take_id);
 /// Returns the take under whose prefix `key` lies.

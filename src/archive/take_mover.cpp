@@ -154,10 +154,8 @@ Future<Result<pb::ArchiveProgress>> TakeMover::copy_revisions(QuorumState curren
     if (!is_copied) manifests.push_back(std::move(*manifest));
   }
   if (manifests.empty()) co_return progress;
-  // No erasure would reach a copy in another bucket.
-  Status index_status = co_await guard_.confirm_identity();
-  if (index_status)
-    index_status = co_await writer_.write_index_entries(list_index_entries(current.state));
+  const Status index_status =
+      co_await writer_.write_index_entries(list_index_entries(current.state));
   if (!index_status) co_return index_status.error();
   // An erasure that has missed those entries has reached the stores before this read.
   const Result<QuorumState> later = co_await catalog_.read_confirmed_state(listing.take_id);
@@ -278,10 +276,14 @@ Future<Status> TakeMover::move_superseded_take(pb::TakeState state, TakeListing 
 }
 
 Future<Result<pb::TakeState>> TakeMover::copy_take(TakeId take_id) {
+  // No erasure would reach a copy in another bucket.
+  Future<Status> identity_check = guard_.confirm_identity();
   const Result<TakeListing> listing = co_await reader_.list_take(take_id);
   if (!listing) co_return listing.error();
   const Result<QuorumState> current = co_await catalog_.read_confirmed_state(take_id);
   if (!current) co_return current.error();
+  const Status identity_status = co_await identity_check;
+  if (!identity_status) co_return identity_status.error();
   if (store::is_open(current->state)) co_return current->state;
   const Result<bool> has_diverged = co_await is_superseded(catalog_, reader_, *current, *listing);
   if (has_diverged && !*has_diverged) {

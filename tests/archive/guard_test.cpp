@@ -28,6 +28,11 @@ struct PlainCoordinator {
   ArchiveGuard guard;
 };
 
+/// Otherwise it registers the bucket after a second.
+void disconnect_archive_reader(ArchiveCluster& cluster) {
+  cluster.simulation.network.add_partition({"reader"}, {"bucket"});
+}
+
 void put_archive_key(ArchiveCluster& cluster, const std::string& value) {
   ASSERT_TRUE(
       cluster.simulation.etcd.get_key_space().commit({.puts = {{"/cuckoo/v2/archive", value}}}));
@@ -112,7 +117,8 @@ std::string remove_registration(ArchiveCluster& cluster) {
       {.puts = {{store::kPlacementKey, map.SerializeAsString()}},
        .deletes = {"/cuckoo/v2/object_store", "/cuckoo/v2/archive_comparison"}}));
   std::erase_if(cluster.bucket.objects, [](const auto& object) {
-    return object.first.starts_with(kCopiesPrefix) || object.first == kProbeKey;
+    return object.first.starts_with(kCopiesPrefix) || object.first == kProbeKey ||
+           object.first.starts_with("archive/claims/");
   });
   return bucket_id;
 }
@@ -183,8 +189,30 @@ TEST_P(ArchiveBucketChange, GivesTheNewBucketAllThatTheStoresHave) {
   EXPECT_FALSE(cluster.bucket.request_counts.contains(simulator::Bucket::Request::Kind::kList));
 }
 
+TEST(ArchiveGuardTest, RefusesTheFormerBucketOnceItsCopyIsInUse) {
+  ArchiveCluster cluster;
+  cluster.start_coordinators();
+  ASSERT_TRUE(cluster.wait_until_moved({cluster.record_take()}));
+  const BucketObjects former_objects = cluster.bucket.objects;
+  cluster.start_coordinators();
+  cluster.run_for(3s);
+
+  cluster.bucket.objects = former_objects;
+  cluster.start_coordinators();
+  const TakeId take_id = cluster.record_take();
+  EXPECT_FALSE(cluster.wait_until_moved({take_id}, 20s));
+  EXPECT_EQ(cluster.bucket.objects, former_objects);
+  EXPECT_TRUE(cluster.coordinators[0]->client->get_archive_status().is_unavailable);
+  EXPECT_FALSE(cluster.wait_for(cluster.get_client().erase_user("user-2")));
+
+  // As for a backup of a bucket that is gone.
+  put_archive_key(cluster, "new");
+  EXPECT_TRUE(cluster.wait_until_moved({take_id}));
+}
+
 TEST(ArchiveGuardTest, WithoutAnArchiveRefusesAnotherBucketOnceOneIsUsed) {
   ArchiveCluster cluster;
+  disconnect_archive_reader(cluster);
   std::optional<PlainCoordinator> plain(cluster);
   EXPECT_TRUE(cluster.wait_for(plain->guard.get_store()->get_object("songs/a"))
                   .has_error(ErrorCode::kNotFound));
@@ -212,6 +240,7 @@ TEST(ArchiveGuardTest, WithoutAnArchiveRefusesAnotherBucketOnceOneIsUsed) {
 
 TEST(ArchiveGuardTest, RegistersTheSongsOfAnEarlierRelease) {
   ArchiveCluster cluster(1, {}, {{"songs/a", "a"}});
+  disconnect_archive_reader(cluster);
   const PlainCoordinator plain(cluster);
   cluster.run_for(10s);
   EXPECT_EQ(cluster.get_map()->object_store().id(),

@@ -153,7 +153,8 @@ TEST(SlowArchiveMove, KeepsTheReplicasUntilEveryObjectReadsBack) {
       // The bucket acknowledges that object's writes and loses them.
       const auto damaged_objects = cluster.bucket.objects;
       cluster.bucket.request_hook = [&](const auto&) {
-        cluster.bucket.objects = damaged_objects;
+        cluster.bucket.objects.erase(key);
+        if (damaged_objects.contains(key)) cluster.bucket.objects[key] = damaged_objects.at(key);
         return Status();
       };
       cluster.start_coordinators();
@@ -320,7 +321,10 @@ TEST(ArchiveUpload, MakesTheRevisionThatTheStoresWould) {
   EXPECT_EQ(manifest.revision(), 1 + kRestoredRevisionStep);
   manifest.set_revision(2);
   EXPECT_THAT(expected, testing::StartsWith(manifest.ShortDebugString() + "\n"));
-  EXPECT_EQ(*restored->read_take(take_id), *moved.read_take(take_id));
+  const auto read_stem = [&](ArchiveCluster& cluster) {
+    return cluster.wait_for(cluster.get_client().read_stem(take_id, 1, {}))->ShortDebugString();
+  };
+  EXPECT_EQ(read_stem(*restored), read_stem(resident));
 }
 
 TEST(ArchiveUpload, KeepsBothOfTwoConcurrentUploads) {

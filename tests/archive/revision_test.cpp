@@ -19,6 +19,7 @@ uint32_t get_newest_revision(ArchiveCluster& cluster, TakeId take_id) {
 store::TakeAddition make_addition(TakeId take_id, uint32_t frame_index) {
   store::TakeAddition addition{take_id, store::make_description(take_id, 0).participants(0)};
   addition.frames = {{{1, frame_index}, "frame"}};
+  addition.is_take_finished = true;
   return addition;
 }
 
@@ -44,7 +45,7 @@ TEST(ArchivedRevisionEvent, ExistsOnceWhereverItsWriterLosesEtcdOrDies) {
       cluster.simulation.network.add_partition({"coordinator-1"}, {"etcd-0", "etcd-1", "etcd-2"});
       cluster.run_for(15s);
       const uint32_t revision = get_newest_revision(cluster, take_id);
-      if (upload.is_ready() && upload.take_value()) EXPECT_EQ(revision, 2);
+      EXPECT_TRUE(revision == 2 || !upload.is_ready() || !upload.take_value());
       const std::string event_prefix = cluster::kEventSegmentPrefix + format_take_id(take_id);
       EXPECT_EQ(count_etcd_keys(cluster, event_prefix), revision - 1);
 

@@ -188,21 +188,24 @@ def test_revocation_of_all_links_covers_those_from_before_a_restore(new_cluster,
     api.call("GET", f"{path}/link?token={api.call('POST', f'{path}/links', {})['token']}")
 
 
-def test_revision_number_that_a_restore_reuses_has_other_etags(new_cluster, minio):
+def test_restore_reuses_no_revision_number_and_no_etag(new_cluster, minio):
     singer = start_with_copied_take(new_cluster, minio)
 
-    def download_second_revision():
+    def download_next_revision(expected_number):
         singer.upload_payloads(make_payloads(10))
-        wait_until(lambda: singer.room.wait_for_take()["revision"] == 2, "the second revision")
+        wait_until(lambda: singer.room.wait_for_take()["revision"] == expected_number,
+                   "the next revision")
         return [new_cluster.api.get_final_response("GET", f"/v1/takes/{singer.room.take_id}/{name}")
                 for name in (f"stems/{singer.grant['member']['id']}", "mix", "rendition")]
 
     kill_process_group(minio.process)
-    lost_files = download_second_revision()
+    lost_files = download_next_revision(2)
     restore_after_outage(new_cluster, minio)
-    for lost_file, file in zip(lost_files, download_second_revision()):
+    for lost_file, file in zip(lost_files, download_next_revision(1_000_001)):
         assert lost_file.status == file.status == 200 and lost_file.body != file.body
         assert lost_file.headers["etag"] != file.headers["etag"]
+    path = f"/v1/takes/{singer.room.take_id}?revision=2"
+    assert new_cluster.api.get_final_response("GET", path).status == 404
 
 
 def test_retention_deletes_moved_and_copied_takes(sandbox, new_cluster, minio):
