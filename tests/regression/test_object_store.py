@@ -75,3 +75,15 @@ def test_versioned_bucket_stores_songs_but_confirms_no_removal(sandbox, new_clus
     for path in ("/v1/users/ann", f"/v1/takes/{take_id}"):
         wait_for_refusal(api, path, "versioning")
     assert not any(key.startswith("renditions/") for key in minio.list_keys())
+
+
+def test_verification_names_a_corrupt_song(sandbox, new_cluster):
+    api = new_cluster.start().api
+    song_id = wait_until(lambda: add_song(api, b"\0\1").body.get("id"), "the song")
+    command = ["cuckoo", "archive", "verify", "--config",
+               new_cluster.get_config_path("coordinator-0")]
+    sandbox.check_command(*command)
+    (path,) = (sandbox.directory / "objects/songs/v1/tracks").iterdir()
+    path.write_bytes(path.read_bytes()[:-1] + b"?")
+    exit_status, output = sandbox.run_command(*command)
+    assert exit_status == 1 and f"song {song_id} is damaged" in output

@@ -6,6 +6,7 @@
 
 #include "app/config/object_store.h"
 #include "archive/verification.h"
+#include "coordinator/songs/song_verification.h"
 
 namespace cuckoo::cli {
 
@@ -29,23 +30,34 @@ Status run_archive_verification(const config::NodeConfig& config, bool purges, b
   };
   const auto report = loop.run_until_ready(archive::verify_archive(loop, **bucket, options));
   if (!report) return report.error();
+  uint64_t damaged_song_count = 0;
+  const auto report_song = [&](const std::string& song_id, const Error& error) {
+    ++damaged_song_count;
+    fmt::print(stderr, "song {} is damaged: {}\n", song_id, error.message);
+  };
+  const auto song_count = loop.run_until_ready(coordinator::verify_songs(**bucket, report_song));
+  if (!song_count) return song_count.error();
   const nlohmann::ordered_json counts = {{"intact_take_count", report->intact_take_count},
                                          {"revision_count", report->revision_count},
                                          {"frame_count", report->frame_count},
                                          {"deleted_take_count", report->deleted_take_count},
                                          {"unfinished_take_count", report->unfinished_take_count},
                                          {"damaged_take_count", report->damaged_take_count},
-                                         {"unpurged_take_count", report->unpurged_take_count}};
+                                         {"unpurged_take_count", report->unpurged_take_count},
+                                         {"song_count", *song_count},
+                                         {"damaged_song_count", damaged_song_count}};
   if (is_json) {
     fmt::print("{}\n", counts.dump());
   } else {
     for (const auto& entry : counts.items())
       fmt::print("{:<23}{}\n", entry.key(), entry.value().dump());
   }
-  if (report->damaged_take_count + report->unpurged_take_count == 0) return {};
-  return Error{ErrorCode::kDataLoss,
-               fmt::format("{} takes are damaged, and {} have files that --purge would delete",
-                           report->damaged_take_count, report->unpurged_take_count)};
+  if (report->damaged_take_count + report->unpurged_take_count + damaged_song_count == 0) return {};
+  return Error{
+      ErrorCode::kDataLoss,
+      fmt::format(
+          "{} takes and {} songs are damaged, and {} takes have files that --purge would delete",
+          report->damaged_take_count, damaged_song_count, report->unpurged_take_count)};
 }
 
 }  // namespace cuckoo::cli

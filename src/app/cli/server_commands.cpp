@@ -200,7 +200,7 @@ void register_archive_command(CLI::App& app, Context& context) {
   const auto arguments = std::make_shared<Arguments>();
   CLI::App& group = *app.add_subcommand("archive", "Check the archive of takes");
   CLI::App& command = *group.require_subcommand(1)->add_subcommand(
-      "verify", "Read every archived take and check its hashes. Needs no cluster");
+      "verify", "Read every archived take and song, and check their hashes. Needs no cluster");
   command.add_option("--config", arguments->file, "A coordinator's TOML file")->type_name("FILE");
   add_setting_flags(command, config::bind_object_store_settings(arguments->flag_values));
   add_setting_flags(command, {{"purge", &arguments->purges,
