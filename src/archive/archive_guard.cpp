@@ -256,8 +256,16 @@ Future<Status> ArchiveGuard::check_bucket_if_due() {
 }
 
 Detached ArchiveGuard::check_periodically() {
+  bool was_empty = false;
   for (Duration delay = 1s;; delay = kDueCheckInterval) {
     co_await environment_.scheduler.sleep_for(delay);
+    // Nothing depends on an empty bucket until a coordinator writes to it, which registers it.
+    if (record_.id().empty() && !is_other_record_in_map() && is_usable_) {
+      if (was_empty) continue;
+      const Result<bool> is_used = co_await has_object("");
+      was_empty = is_used && !*is_used;
+      if (was_empty) continue;
+    }
     std::ignore = co_await check_bucket_if_due();
   }
 }

@@ -90,6 +90,7 @@ void Archiver::record_store_status(const std::string& address, const Status& sta
 Detached Archiver::publish_availability() {
   while (true) {
     co_await scheduler_.sleep_for(kQueueInterval);
+    const Status status = co_await guard_.check_bucket_if_due();
     if (const store::MapPointer map = catalog_.get_map()) {
       std::set<std::string> addresses;
       for (const uint32_t group_index : shares_.list_own_groups()) {
@@ -99,14 +100,15 @@ Detached Archiver::publish_availability() {
       std::erase_if(store_answers_,
                     [&](const auto& entry) { return !addresses.contains(entry.first); });
     }
-    co_await shares_.publish_availability(guard_.is_usable() && !is_cut_off());
+    co_await shares_.publish_availability(status && !is_cut_off());
   }
 }
 
 Detached Archiver::compare_with_bucket() {
   while (true) {
     co_await scheduler_.sleep_for(kQueueInterval);
-    if (!guard_.is_usable() || !catalog_.get_map()) continue;
+    const Status status = co_await guard_.check_bucket_if_due();
+    if (!status || !catalog_.get_map()) continue;
     const std::string bucket_name = objects::hash_content(
         fmt::format("{} {}", guard_.get_record().adoption_id(), options_.location));
     // Each cause of a failure is logged where it arises, and the next pass repeats the rest.

@@ -369,6 +369,8 @@ Future<Result<bool>> TakeMover::move_take(TakeId take_id, pb::ArchiveQueue queue
   Status status = Error{ErrorCode::kDataLoss, "the archive has the take's tombstone"};
   if (!listing->is_deleted) status = co_await verify_copy(current->state, *manifests, *listing);
   if (status.has_error(ErrorCode::kDataLoss)) {
+    const Status identity_status = co_await guard_.confirm_identity();
+    if (!identity_status) co_return identity_status.error();
     // Writes every file again, except the revisions' documents, which are never replaced.
     listing->files.clear();
     listing->revisions.clear();

@@ -24,7 +24,11 @@ class ArchiveFaultRun {
   void enable_annotations() { annotates_takes_ = true; }
 
   /// Also replaces the bucket for a while or for good, and damages objects of takes on the stores.
-  void enable_bucket_changes() { changes_bucket_ = true; }
+  void enable_bucket_changes() {
+    // The cluster registers the first bucket that it sees.
+    cluster_.run_for(2s);
+    changes_bucket_ = true;
+  }
 
   void run_rounds() {
     for (int round = 0; round < 40 && !testing::Test::HasFailure(); ++round) {

@@ -16,6 +16,9 @@ constexpr uint64_t kKeptPartBytes = kChunksPerPart * kKeptChunkBytes;
 /// A write that has timed out can still take effect, so its marker stays for this long.
 constexpr Duration kLateWriteDelay = 1min;
 constexpr Duration kCleaningRetryDelay = 10s;
+/// Each holds one of the coordinator's permits for downloads, which a silent bucket must not use
+/// up.
+constexpr size_t kMaxWaitingWrites = 48;
 const std::string kEntrySuffix = "entry";
 
 std::string make_key_stem(const KeptFileId& id) {
@@ -33,6 +36,7 @@ Future<Result<FileSource>> KeptFiles::open_file(KeptFileId id) {
   if (!bytes) co_return bytes.error();
   pb::KeptFile entry;
   if (!entry.ParseFromString(*bytes) || entry.byte_count() == 0 ||
+      entry.byte_count_hash() != hash_chunk(std::to_string(entry.byte_count())) ||
       !std::cmp_equal((entry.byte_count() - 1) / kKeptChunkBytes + 1, entry.chunk_hashes_size()))
     co_return objects::make_missing_object_error(key_stem + kEntrySuffix);
   FileSource source{exporting::FileLayout::make_uniform(0, entry.byte_count(), kKeptChunkBytes)};
@@ -57,6 +61,8 @@ Future<Result<std::string>> KeptFiles::fetch_chunk(std::string key_stem, uint32_
 }
 
 Future<Status> KeptFiles::keep_file(KeptFileId id, FilePointer file) {
+  if (write_permits_.get_waiter_count() >= kMaxWaitingWrites)
+    co_return Error{ErrorCode::kUnavailable, "too many files wait for the object store"};
   Write write{id};
   co_await write_permits_.acquire_permit();
   const Status status = co_await write_if_current(write, file);
@@ -130,6 +136,7 @@ Future<Status> KeptFiles::write_parts(Write& write, FilePointer file) {
   const std::string key_stem = make_key_stem(write.id);
   pb::KeptFile entry;
   entry.set_byte_count(file->get_size().value_or(0));
+  entry.set_byte_count_hash(hash_chunk(std::to_string(entry.byte_count())));
   for (uint64_t offset = 0; offset < entry.byte_count(); offset += kKeptPartBytes) {
     std::string part;
     part.reserve(std::min(kKeptPartBytes, entry.byte_count() - offset));

@@ -31,6 +31,7 @@ ApiReply RemovalApi::delete_take(ApiRequest request) {
     status = co_await delete_missing_take(request.take_id);
   if (!status) co_return status.error();
   status = co_await cleaner_.purge_take(request.take_id, kPurgeTimeout);
+  if (status) status = co_await bucket_guard_.confirm_removal();
   if (!status) co_return store::to_unknown_outcome(status.error());
   co_return api::make_json_response(pb::Empty());
 }
@@ -126,7 +127,7 @@ Future<Status> RemovalApi::erase_other_copies(std::string user_id, RoomEraser::U
   const Result<store::RemainingCopies> renditions = co_await cleaning;
   if (!renditions) co_return renditions.error();
   copies.insert(copies.end(), renditions->begin(), renditions->end());
-  co_return Status();
+  co_return co_await bucket_guard_.confirm_removal();
 }
 
 }  // namespace cuckoo::coordinator

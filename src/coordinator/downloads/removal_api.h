@@ -1,5 +1,6 @@
 #pragma once
 
+#include "archive/archive_guard.h"
 #include "coordinator/downloads/cdn_expiry.h"
 #include "coordinator/downloads/kept_file_cleaner.h"
 #include "coordinator/http/api_router.h"
@@ -12,12 +13,13 @@ class RemovalApi {
  public:
   RemovalApi(cluster::KeyValueStore& key_value_store, RoomEraser& room_eraser,
              store::StoreClient& store, TakeReader& reader, KeptFileCleaner& cleaner,
-             CdnExpiry cdn_expiry)
+             archive::ArchiveGuard& bucket_guard, CdnExpiry cdn_expiry)
       : key_value_store_(key_value_store),
         room_eraser_(room_eraser),
         store_(store),
         reader_(reader),
         cleaner_(cleaner),
+        bucket_guard_(bucket_guard),
         cdn_expiry_(cdn_expiry) {}
 
   void add_routes(ApiRouter& router);
@@ -40,6 +42,7 @@ class RemovalApi {
   store::StoreClient& store_;
   TakeReader& reader_;
   KeptFileCleaner& cleaner_;
+  archive::ArchiveGuard& bucket_guard_;
   CdnExpiry cdn_expiry_;
 };
 
