@@ -13,3 +13,17 @@
 **Cost.** A few bytes per marker.
 
 **Tests.** `ArchiveErasure.FindsALateChunkOfAMemberWhomTheArchiveLacksAndWaitsForNoOtherUsers`, which replaces a test that asserted the wait, and `IsIncompleteWhileAStoreHasALateChunkThatNoArchiverHasMerged`.
+
+## One corrupt annotations object blocks every erasure
+
+**Found by.** The operator tester.
+
+**Symptom.** Every user's erasure gets 504.
+
+**Cause.** A removal was recorded only after the take's annotations had been written, and each erasure waits for all removals.
+
+**Fix.** Removals are recorded whatever happens to the annotations. For a take that the stores have, a damaged file is replaced from their state.
+
+**Cost.** None.
+
+**Tests.** `ArchiveDamage.CorruptAnnotationsHoldUpNoErasure`.

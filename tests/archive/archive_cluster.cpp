@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include "store/client/erasure_record.h"
 #include "store/client/take_catalog.h"
 #include "store/replica/take_table.h"
 
@@ -110,7 +111,9 @@ std::set<TakeId> ArchiveCluster::list_stored_takes() const {
       if (key.front() != static_cast<char>(store::TakeIndex::kStates)) continue;
       std::string_view bytes = std::string_view(key).substr(1);
       const TakeId take_id = store::consume_take_id(bytes);
-      if (take_id != store::get_expiry_take_id(take_id.room_id)) take_ids.insert(take_id);
+      if (take_id != store::get_expiry_take_id(take_id.room_id) &&
+          take_id.number != store::get_erasure_record_id(0, store::kAllUsersHash).number)
+        take_ids.insert(take_id);
     }
   }
   return take_ids;

@@ -30,8 +30,9 @@ bool is_expired(DiskReader& reader, const pb::TakeState& state) {
 }
 
 bool is_recorded(const pb::TakeState& state) {
-  if (is_open(state) || !state.has_archive() || state.archive().expired_unix_ms() != 0)
-    return false;
+  const bool names_no_take =
+      state.archive().expired_unix_ms() != 0 || !state.erasure_records().empty();
+  if (is_open(state) || !state.has_archive() || names_no_take) return false;
   return !is_moved(state) || !state.erased_member_ids().empty() || state.has_annotations();
 }
 
