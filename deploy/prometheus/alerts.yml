@@ -197,23 +197,7 @@ groups:
         for: 1m
         labels: { severity: page, promise: "all_saved" }
         annotations:
-          summary: Placement groups neither save nor read until {{ $labels.awaited_store }} is started or replaced.
-          runbook: docs/runbooks/store-down.md
-
-      - alert: CuckooStoreRebuildUnproven
-        expr: cuckoo_store_unproven_groups > 0
-        for: 1m
-        labels: { severity: ticket, promise: "saved_durable" }
-        annotations:
-          summary: An empty store was rebuilt beside an unverified one. Keep the empty store's former disk.
-          runbook: docs/runbooks/store-down.md
-
-      - alert: CuckooStoreDiskUnchecked
-        expr: cuckoo_store_unchecked > 0
-        for: 1m
-        labels: { severity: page, promise: "saved_durable" }
-        annotations:
-          summary: Stores have restarted together without etcd, and cannot tell whether their disks are older copies.
+          summary: Placement groups neither save nor read until {{ $labels.awaited_store }} is started, reaches etcd or accepts a loss.
           runbook: docs/runbooks/store-down.md
 
       - alert: CuckooStoreNotCaughtUp

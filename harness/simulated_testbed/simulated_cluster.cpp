@@ -22,6 +22,7 @@ constexpr protocol::Key kClusterSecret{1};
 constexpr const char* kApiKey = "simulated-api-key";
 /// Short enough that a run sees damage found and repaired.
 constexpr Duration kScrubInterval = 2s;
+constexpr Duration kOperatorInterval = 500ms;
 /// Outlasts the delayed requests and the delays of the archivers' retries.
 constexpr Duration kArchiveCatchUpTime = 2min;
 constexpr Duration kMaxBucketDelay = 30s;
@@ -89,7 +90,7 @@ Result<load::ClusterAccess> SimulatedCluster::start_nodes() {
   return access;
 }
 
-void SimulatedCluster::start_node(NodeRef node) {
+void SimulatedCluster::start_node(NodeRef node, const std::string& accepted_loss_id) {
   constexpr std::array kRoles{pb::NODE_ROLE_MIXER, pb::NODE_ROLE_STORE, pb::NODE_ROLE_COORDINATOR};
   pb::NodeRecord record;
   record.set_id(node.get_id());
@@ -106,7 +107,9 @@ void SimulatedCluster::start_node(NodeRef node) {
   } else if (node.role == Role::kStore) {
     server.chunk_store = machine.disk.open_chunk_store(server.node.process);
     server.store = store::create_store_node(environment, server.directory, *server.chunk_store,
-                                            {.scrub_interval = kScrubInterval});
+                                            {.scrub_interval = kScrubInterval,
+                                             .accepts_data_loss = !accepted_loss_id.empty(),
+                                             .accepted_loss_id = accepted_loss_id});
   } else {
     simulation_.etcd.restart_member(node.index);
     coordinator::CoordinatorOptions options{.cluster_secret = kClusterSecret,
@@ -223,6 +226,22 @@ Detached SimulatedCluster::steal_cpu(const Fault& fault, NodeRef node) {
   }
 }
 
+Detached SimulatedCluster::accept_losses() {
+  if (std::exchange(is_operator_present_, true)) co_return;
+  // A store that has only just started has an id until it has polled its peers.
+  for (std::map<NodeRef, std::string> previous_ids;;) {
+    co_await supervisor_.sleep_for(kOperatorInterval);
+    for (auto& [node, machine] : machines_) {
+      const bool is_running = machine.server && machine.last_process->is_running();
+      const std::string loss_id =
+          is_running && machine.server->store ? machine.server->store->get_loss_id() : "";
+      if (loss_id != std::exchange(previous_ids[node], loss_id) || loss_id.empty()) continue;
+      end_node(node, &Process::exit);
+      start_node(node, loss_id);
+    }
+  }
+}
+
 Status SimulatedCluster::damage_disk(FaultAction action, Machine& machine) {
   bool has_data = true;
   if (action == FaultAction::kWipe) {
@@ -278,6 +297,7 @@ Status SimulatedCluster::apply_to_node(const Fault& fault, NodeRef node) {
       break;
     default:
       end_node(node, &Process::kill);
+      if (node.role == Role::kStore && fault.action != FaultAction::kKill) accept_losses();
       return damage_disk(fault.action, machine);
   }
   return {};
@@ -345,6 +365,7 @@ Status SimulatedCluster::apply_fault(const Fault& fault, const std::vector<NodeR
 
 Future<> SimulatedCluster::recover_cluster() {
   if (!operator_node_) operator_node_ = std::make_unique<Node>(simulation_, "operator");
+  accept_losses();
   for (store::RecoveryOptions options{.is_forced = true, .timeout = 2s};;
        options.store_ids.clear()) {
     for (const auto& [node, machine] : machines_) {

@@ -62,7 +62,9 @@ class SimulatedCluster final : public load::Cluster {
     const workload::Fault* steal_fault = nullptr;
   };
 
-  void start_node(load::NodeRef node);
+  void start_node(load::NodeRef node, const std::string& accepted_loss_id = "");
+  /// From now on, acts as an operator who accepts the loss of each store that has a loss id.
+  Detached accept_losses();
   void start_mixer(Server& server);
   void drain_node(load::NodeRef node);
   Detached steal_cpu(const workload::Fault& fault, load::NodeRef node);
@@ -80,6 +82,7 @@ class SimulatedCluster final : public load::Cluster {
   ClusterHooks hooks_;
   Process& supervisor_;
   std::unique_ptr<Node> operator_node_;
+  bool is_operator_present_ = false;
   std::optional<Bucket> bucket_;
   Time bucket_fault_end_time_;
   std::optional<Time> archive_end_time_;

@@ -81,6 +81,11 @@ void ArchiveCluster::restore_disks(const DiskImages& images, Duration delay) {
     start_store(index);
   }
   options.accepts_data_loss = false;
+  // An empty file names only a store's first loss.
+  if (std::exchange(has_restored_disks_, true)) {
+    run_for(2s);
+    accept_losses();
+  }
   run_for(delay);
 }
 

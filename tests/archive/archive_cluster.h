@@ -77,6 +77,7 @@ class ArchiveCluster : public store::StoreCluster {
  private:
   std::optional<Coordinator> reader_;
   Duration clock_offset_{};
+  bool has_restored_disks_ = false;
 };
 
 }  // namespace cuckoo::archive

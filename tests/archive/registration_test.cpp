@@ -18,8 +18,8 @@ Result<store::TakePage> list_room_takes(ArchiveCluster& cluster, RoomId room_id)
   return cluster.wait_for(cluster.get_client().list_room_takes(room_id, "", 9));
 }
 
-/// The parameter selects a rollback with accept-data-loss. Without it, no store reaches etcd, so
-/// none notices the rollback.
+/// The parameter selects a rollback with accept-data-loss. Without it, the stores' reports are as
+/// old as the copies, so none notices the rollback.
 class RollbackWithSlowClocks : public testing::TestWithParam<bool> {
  protected:
   RollbackWithSlowClocks() { cluster_.start_coordinators(kKeepForADay); }
@@ -29,10 +29,14 @@ class RollbackWithSlowClocks : public testing::TestWithParam<bool> {
     if (GetParam()) {
       cluster_.restore_disks(images);
     } else {
-      cluster_.simulation.network.add_partition({"store-0", "store-1", "store-2"},
-                                                {"etcd-0", "etcd-1", "etcd-2"});
       for (size_t index = 0; index < 3; ++index) cluster_.kill_store(index);
       for (size_t index = 0; index < 3; ++index) {
+        simulator::KeySpace& key_space = cluster_.simulation.etcd.get_key_space();
+        const std::string key = store::kStoreReportPrefix + cluster_.stores[index].id;
+        pb::StoreReport report;
+        ASSERT_TRUE(report.ParseFromString(key_space.get_entry(key).value));
+        report.clear_disk_version();
+        ASSERT_TRUE(key_space.commit({.puts = {{key, report.SerializeAsString()}}}));
         cluster_.stores[index].disk.restore_image(images[index]);
         cluster_.start_store(index);
       }

@@ -270,6 +270,7 @@ def test_takes_of_commit_3f11dee7_move_with_their_hashes(sandbox, new_cluster, m
         cluster.start_node(node_id)
     sandbox.check_command("cuckoo", "cluster", "recover", "--stores", ",".join(STORE_IDS),
                           "--config", cluster.get_config_path("store-0"))
+    cluster.accept_losses(STORE_IDS)
     cluster.api.urls = [get_url("coordinator-0", CLIENT_PORT)]
     cluster.start_node("coordinator-0")
     cluster.wait_for_nodes()

@@ -63,7 +63,13 @@ class TakeChanges:
     def check_reads_until_store_returns(self, cluster, node_id):
         poll_until(self.check_reads, OBSERVATION_S, 0.5)
         cluster.start_node(node_id)
-        wait_until(self.check_reads, "the takes to be readable", interval_s=0.5)
+
+        def are_takes_readable():
+            # Its peers have restarted, so no two of them can verify the older disk.
+            cluster.accept_loss("store-2")
+            return self.check_reads()
+
+        wait_until(are_takes_readable, "the takes to be readable", interval_s=0.5)
 
 
 @pytest.mark.parametrize("backup", ["own", "rebuilt_peer"])
@@ -100,6 +106,49 @@ def test_frozen_store_that_was_replaced_hides_no_write_when_it_resumes(cluster, 
     poll_until(changes.check_reads, OBSERVATION_S, 0.5)
     cluster.restart_node("store-2")
     changes.check_reads_until_store_returns(cluster, "store-0")
+
+
+def test_backups_with_accept_data_loss_accept_no_later_loss(cluster):
+    store_ids = cluster.list_nodes("store")
+    changes = TakeChanges(cluster)
+    for node_id in store_ids:
+        cluster.stop_node(node_id)
+        (cluster.get_data_directory(node_id) / "accept-data-loss").touch()
+        shutil.copytree(cluster.get_data_directory(node_id),
+                        cluster.sandbox.directory / f"backup-{node_id}")
+    for node_id in store_ids:
+        cluster.start_node(node_id)
+    cluster.wait_for_nodes()
+    changes.apply()
+    for node_id in store_ids:
+        cluster.stop_node(node_id)
+        shutil.rmtree(cluster.get_data_directory(node_id))
+        (cluster.sandbox.directory / f"backup-{node_id}").rename(cluster.get_data_directory(node_id))
+    for node_id in store_ids:
+        cluster.start_node(node_id)
+
+    def do_all_stores_wait():
+        assert not changes.check_reads()
+        return all((cluster.get_data_directory(node_id) / "loss-id").exists()
+                   for node_id in store_ids)
+
+    wait_until(do_all_stores_wait, "the loss ids")
+    cluster.accept_losses(store_ids)
+    cluster.wait_for_nodes()
+    assert cluster.api.get_final_response("GET", changes.new_path).status == 404
+
+
+def test_retirement_file_is_deleted_by_a_later_loss(cluster):
+    retirement_path = cluster.get_data_directory("store-0") / "retire-former-disks"
+    retirement_path.touch()
+    for node_id in ("store-1", "store-2"):
+        cluster.stop_node(node_id)
+        shutil.rmtree(cluster.get_data_directory(node_id))
+    for node_id in ("store-1", "store-2"):
+        cluster.start_node(node_id)
+    cluster.accept_losses(["store-1", "store-2"])
+    cluster.wait_for_nodes()
+    assert not retirement_path.exists()
 
 
 def test_mixer_that_slept_through_a_rebuild_does_not_discredit_the_rebuilt_store(cluster, room):

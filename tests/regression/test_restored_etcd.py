@@ -137,6 +137,7 @@ def lose_take_that_began_without_stores(cluster, room, app, down_count):
     cluster.sandbox.check_command(
         "cuckoo", "cluster", "recover", "--config", cluster.get_config_path("coordinator-0"),
         "--stores", ",".join(store_ids))
+    cluster.accept_losses(store_ids[:down_count])
 
 
 @pytest.mark.parametrize("down_count", [

@@ -102,6 +102,13 @@ def test_seal_waits_for_the_intact_copy_after_a_corrupt_index_log(new_cluster):
     take_path = f"/v1/takes/{room.take_id}"
     poll_until(lambda: cluster.api.send_request("GET", f"{take_path}/frames").status == 200, 10)
     cluster.resume_node("store-1")
+
+    def is_take_readable():
+        # Its report can show that store-0 has lost writes, and store-2 has restarted.
+        cluster.accept_loss("store-0")
+        return cluster.api.send_request("GET", f"{take_path}/frames").status == 200
+
+    wait_until(is_take_readable, "the take's frames")
     assert count_frames(room.wait_for_take()) == singer.frame_count
 
 
@@ -145,11 +152,14 @@ def test_erasure_is_complete_only_without_quarantined_audio(cluster, room, is_pe
     restart_with_corrupt_index(cluster, "store-0")
     if is_peer_down:
         cluster.start_node("store-1")
+        cluster.accept_losses(["store-0"])
     cluster.wait_for_nodes()
     if is_peer_down:
         # The peer cannot prove that its disk is current, so only an operator deletes the files.
         assert poll_until(lambda: not is_erasure_complete(cluster, "ann"))
         (directory,) = cluster.get_data_directory("store-0").glob("damaged-*")
         shutil.rmtree(directory)
+        (cluster.get_data_directory("store-0") / "retire-former-disks").touch()
+        cluster.restart_node("store-0")
     assert poll_until(lambda: is_erasure_complete(cluster, "ann"), interval_s=1)
     assert poll_until(lambda: not has_audio_on_disk())

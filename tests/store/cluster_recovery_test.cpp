@@ -81,6 +81,7 @@ TEST(ClusterRecovery, EmptyStoresFormNoClusterWithoutACommand) {
   EXPECT_TRUE(cluster.recover_cluster().has_error(ErrorCode::kDataLoss));
   for (size_t index = 0; index < 3; ++index) cluster.start_store(index);
   ASSERT_TRUE(cluster.recover_cluster());
+  for (size_t index = 0; index < 3; ++index) cluster.accept_loss(index);
   cluster.run_for(1min);
   EXPECT_TRUE(cluster.verify_takes(take_ids));
   EXPECT_EQ(cluster.get_map()->stores_size(), 6);
@@ -135,6 +136,7 @@ TEST(ClusterRecovery, ForcedRecoveryUndoesAnInitializationByMistake) {
   EXPECT_TRUE(cluster.recover_cluster().has_error(ErrorCode::kConflict));
   EXPECT_TRUE(cluster.recover_cluster({.is_forced = true}).has_error(ErrorCode::kInvalidArgument));
   ASSERT_TRUE(cluster.recover_cluster({.store_ids = {"store-0", "store-1", "store-2"}}));
+  for (size_t index = 0; index < 3; ++index) cluster.accept_loss(index);
   cluster.run_for(30s);
   EXPECT_TRUE(cluster.verify_takes(take_ids));
   EXPECT_FALSE(cluster.stores[3].service->is_ready());
@@ -189,6 +191,34 @@ TEST(ClusterRecovery, WaitsForEveryNamedStoreSoOldBackupsHideNoTake) {
   const Result<MapPointer> map = cluster.recover_cluster(options);
   ASSERT_TRUE(map);
   EXPECT_EQ(count_groups_per_store(**map), count_groups_per_store(*expected_map));
+}
+
+TEST(ClusterRecovery, OfOnlyRestoredStoresGivesNoAnswerFromTheirMap) {
+  for (const bool is_etcd_lost : {true, false}) {
+    StoreCluster cluster;
+    cluster.run_for(2s);
+    std::vector<SimulatedDisk::Image> backups;
+    backups.reserve(cluster.stores.size());
+    for (const StoreCluster::Store& store : cluster.stores)
+      backups.push_back(store.disk.copy_image());
+    for (const char* rack : {"rack-3", "rack-4"}) cluster.add_store(rack);
+    ASSERT_TRUE(cluster.wait_until_settled());
+    const std::vector<TakeId> take_ids = cluster.record_takes(3);
+    kill_all_stores(cluster);
+    if (is_etcd_lost) cluster.simulation.etcd.lose_all_data();
+    for (size_t index = 0; index < backups.size(); ++index) {
+      cluster.stores[index].disk.restore_image(backups[index]);
+      cluster.start_store(index);
+    }
+    const Result<MapPointer> map = cluster.recover_cluster({.is_forced = true, .timeout = 5s});
+    ASSERT_EQ(static_cast<bool>(map), is_etcd_lost);
+    if (!map) {
+      EXPECT_THAT(map.error().message, HasSubstr("Start store-3, store-4"));
+    }
+    cluster.run_for(20s);
+    for (const TakeId take_id : take_ids)
+      EXPECT_TRUE(cluster.read_take(take_id).has_error(ErrorCode::kUnavailable));
+  }
 }
 
 TEST(ClusterRecovery, OtherGroupsRegainThreeCopiesAfterALossOfEtcdAndTwoStoresOfOneGroup) {
@@ -268,8 +298,14 @@ TEST(ClusterRecovery, DataOfAnEarlierReleaseIsTheFirstIncarnation) {
     cut_callers_from_etcd(cluster);
     pb::PlacementMap map = *cluster.get_map();
     if (!has_cluster_id) map.clear_cluster_id();
+    simulator::KeySpace& key_space = cluster.simulation.etcd.get_key_space();
+    cluster::Transaction earlier_data = make_map_update(map, 0);
+    for (const StoreCluster::Store& store : cluster.stores) {
+      const std::string key = kStoreReportPrefix + store.id;
+      earlier_data.puts.push_back({key, key_space.get_entry(key).value});
+    }
     cluster.simulation.etcd.lose_all_data();
-    ASSERT_TRUE(cluster.simulation.etcd.get_key_space().commit(make_map_update(map, 0)));
+    ASSERT_TRUE(cluster.simulation.etcd.get_key_space().commit(earlier_data));
     EXPECT_TRUE(initialize_cluster(cluster).has_error(ErrorCode::kConflict));
     for (size_t index = 0; index < 3; ++index) {
       SimulatedDisk::Image image = cluster.stores[index].disk.copy_image();

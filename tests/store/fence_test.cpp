@@ -20,9 +20,10 @@ TakeId save_without_third_store(StoreCluster& cluster) {
   return take_id;
 }
 
-/// Damages store 0, which shares its only copies with store 1, while store 1 is frozen.
+/// Damages store 0, which shares its only copies with store 1, while store 1 is frozen. If it is
+/// then empty, it needs an accepted loss, because store 2 restarts too.
 void expect_seal_to_wait(
-    Duration frozen_duration,
+    Duration frozen_duration, bool is_store_empty,
     const std::function<void(StoreCluster&, harness::SimulatedDisk::Image)>& damage) {
   StoreCluster cluster;
   const auto old_image = cluster.stores[0].disk.copy_image();
@@ -35,30 +36,32 @@ void expect_seal_to_wait(
   cluster.run_for(frozen_duration);
   EXPECT_FALSE(seal.is_ready());
   cluster.stores[1].node->process.resume();
+  if (is_store_empty) cluster.accept_loss(0);
   cluster.wait_for(seal);
   EXPECT_TRUE(cluster.verify_take(take_id));
 }
 
 TEST(Fault, SealWaitsForTheOnlyIntactCopyAfterAWipe) {
-  expect_seal_to_wait(
-      2min, [](StoreCluster& cluster, const auto&) { cluster.stores[0].disk.wipe_contents(); });
+  expect_seal_to_wait(2min, true, [](StoreCluster& cluster, const auto&) {
+    cluster.stores[0].disk.wipe_contents();
+  });
 }
 
 TEST(Fault, SealWaitsForTheOnlyIntactCopyAfterABitFlip) {
-  expect_seal_to_wait(2min, [](StoreCluster& cluster, const auto&) {
+  expect_seal_to_wait(2min, false, [](StoreCluster& cluster, const auto&) {
     cluster.stores[0].disk.flip_bits(cluster.get_random(), 1);
   });
 }
 
 TEST(Fault, SealWaitsForTheOnlyIntactCopyAfterARollback) {
-  expect_seal_to_wait(2min, [](StoreCluster& cluster, const auto& old_image) {
+  expect_seal_to_wait(2min, true, [](StoreCluster& cluster, const auto& old_image) {
     cluster.run_for(3s);
     cluster.stores[0].disk.restore_image(old_image);
   });
 }
 
 TEST(Fault, SealWaitsForTheAbsentTimeoutAfterARollbackTooShortToDetect) {
-  expect_seal_to_wait(12s, [](StoreCluster& cluster, const auto& old_image) {
+  expect_seal_to_wait(12s, true, [](StoreCluster& cluster, const auto& old_image) {
     cluster.stores[0].disk.restore_image(old_image);
   });
 }
@@ -98,6 +101,7 @@ TEST(Fault, FramesAcknowledgedByAWipedStoreAfterTheSealReachTheTake) {
   cluster.append_range(take_id, 20, 30, 1);
   EXPECT_FALSE(cluster.wait_until_saved(60s));
   cluster.simulation.network.heal_partition(partition);
+  cluster.accept_loss(0);
   EXPECT_TRUE(cluster.wait_until_saved(20s));
   cluster.run_for(30s);
   EXPECT_TRUE(cluster.verify_take(take_id));

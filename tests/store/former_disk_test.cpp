@@ -2,7 +2,6 @@
 // erasures are incomplete until an operator retires such disks.
 
 #include "store/replica/take_table.h"
-#include "tests/known_issue.h"
 #include "tests/store/remaining_copies.h"
 #include "tests/store/store_cluster.h"
 
@@ -34,10 +33,10 @@ DiskImages remove_disks(StoreCluster& cluster, size_t first_index = 0) {
 }
 
 void accept_loss(StoreCluster& cluster, size_t first_index = 0) {
-  cluster.options.accepts_data_loss = true;
   for (size_t index = first_index; index < cluster.stores.size(); ++index)
     cluster.start_store(index);
-  cluster.options.accepts_data_loss = false;
+  for (size_t index = first_index; index < cluster.stores.size(); ++index)
+    cluster.accept_loss(index);
   cluster.run_for(15s);
 }
 
@@ -61,6 +60,20 @@ void delete_reports(StoreCluster& cluster) {
   for (const StoreCluster::Store& store : cluster.stores) {
     ASSERT_TRUE(cluster.simulation.etcd.get_key_space().commit(
         {.deletes = {kStoreReportPrefix + store.id}}));
+  }
+}
+
+/// Leaves only those fields of each report that release 3f11dee7 has too.
+void downgrade_reports(StoreCluster& cluster) {
+  simulator::KeySpace& key_space = cluster.simulation.etcd.get_key_space();
+  for (const StoreCluster::Store& store : cluster.stores) {
+    const std::string key = kStoreReportPrefix + store.id;
+    pb::StoreReport report;
+    ASSERT_TRUE(report.ParseFromString(key_space.get_entry(key).value));
+    report.clear_disk_version();
+    report.clear_process_number();
+    report.clear_accepted_losses();
+    ASSERT_TRUE(key_space.commit({.puts = {{key, report.SerializeAsString()}}}));
   }
 }
 
@@ -114,7 +127,23 @@ TEST(FormerDisk, OfEveryReplicaKeepsErasuresIncomplete) {
 
   cluster.simulation.etcd.kill_all_members();
   start_on_disks(cluster, images);
-  EXPECT_TRUE(has_second_user(cluster, take_id));
+  EXPECT_FALSE(has_second_user(cluster, take_id));
+}
+
+TEST(FormerDisk, OlderDisksOfAnEarlierReleaseGiveNoAnswer) {
+  StoreCluster cluster;
+  cluster.run_for(2s);
+  DiskImages images;
+  for (const StoreCluster::Store& store : cluster.stores) {
+    images.push_back(store.disk.copy_image());
+    downgrade_identity(images.back());
+  }
+  const TakeId take_id = cluster.record_takes(1)[0];
+  cluster.run_for(3s);
+  remove_disks(cluster);
+  downgrade_reports(cluster);
+  start_on_disks(cluster, images);
+  EXPECT_TRUE(cluster.read_take(take_id).has_error(ErrorCode::kUnavailable));
 }
 
 TEST(FormerDisk, ThatAnEarlierReleaseMayHaveGivenUpKeepsErasuresIncomplete) {
@@ -126,7 +155,7 @@ TEST(FormerDisk, ThatAnEarlierReleaseMayHaveGivenUpKeepsErasuresIncomplete) {
   DiskImages images = remove_disks(cluster);
   for (DiskImages* disks : {&former_images, &images})
     std::ranges::for_each(*disks, downgrade_identity);
-  delete_reports(cluster);
+  downgrade_reports(cluster);
   start_on_disks(cluster, images);
   EXPECT_FALSE(is_erasure_complete(cluster));
 
@@ -160,11 +189,30 @@ TEST(FormerDisk, RetirementOutlastsRestartsAndCoversNoLaterLoss) {
 TEST(FormerDisk, LeftoverRetirementFileDoesNotCoverALossOfTheSameStart) {
   StoreCluster cluster;
   remove_disks(cluster, 1);
-  cluster.options.retires_former_disks = true;
-  accept_loss(cluster, 1);
+  cluster.options = {.accepts_data_loss = true, .retires_former_disks = true};
+  for (const size_t index : {1, 2}) cluster.start_store(index);
+  cluster.options = {};
+  cluster.run_for(15s);
   EXPECT_FALSE(is_erasure_complete(cluster));
   retire_former_disks(cluster);
   EXPECT_TRUE(is_erasure_complete(cluster));
+}
+
+TEST(FormerDisk, RetirementFileIsDeletedBeforeALaterLossIsRecorded) {
+  StoreCluster cluster;
+  remove_disks(cluster, 1);
+  bool has_file = true;
+  const auto start_first_store = [&] {
+    cluster.options = {.retires_former_disks = has_file,
+                       .handle_new_loss = [&] { has_file = false; }};
+    cluster.start_store(0);
+    cluster.options = {};
+  };
+  start_first_store();
+  accept_loss(cluster, 1);
+  start_first_store();
+  cluster.run_for(10s);
+  EXPECT_FALSE(is_erasure_complete(cluster));
 }
 
 TEST(FormerDisk, AddedAndReplacedStoresNeedNoRetirement) {
@@ -204,7 +252,7 @@ TEST(FormerDisk, ThatKnowsOnlyAnEarlierLossStopsNoOtherStore) {
 
   cluster.start_store(0);
   cluster.run_for(1min);
-  EXPECT_KNOWN_ISSUE("MISS-183", EXPECT_TRUE(cluster.stores[1].service->is_ready()));
+  for (const StoreCluster::Store& store : cluster.stores) EXPECT_TRUE(store.service->is_ready());
 }
 
 }  // namespace

@@ -173,6 +173,7 @@ TEST(Fault, PowerLossOnAllStoresLosesNothingEvenIfOneMustBeReplaced) {
   EXPECT_FALSE(seal.is_ready());
   cluster.stores[2].disk.wipe_contents();
   cluster.start_store(2);
+  cluster.accept_loss(2);
   cluster.run_for(10s);
   EXPECT_TRUE(seal.is_ready());
   EXPECT_TRUE(cluster.verify_take(take_id));
@@ -193,13 +194,29 @@ TEST(Fault, PowerLossExposesAcknowledgementBeforeSync) {
   EXPECT_THAT(cluster.verify_take(take_id).message(), HasSubstr("is missing"));
 }
 
-TEST(Fault, SavingAndReadingContinueWithoutEtcdAcrossRestarts) {
+TEST(Fault, SavingAndReadingContinueWithoutEtcdAcrossRestartsOfOneStoreAtATime) {
+  StoreCluster cluster;
+  const std::vector<TakeId> take_ids = cluster.record_takes(3);
+  cluster.simulation.etcd.kill_all_members();
+  for (size_t index = 0; index < 3; ++index) {
+    cluster.start_store(index);
+    cluster.append_range(cluster.draw_take_id(), 0, 20);
+    EXPECT_TRUE(cluster.wait_until_saved(3s));
+    EXPECT_TRUE(cluster.verify_takes(take_ids));
+    cluster.run_for(1s);
+  }
+}
+
+TEST(Fault, SavingAndReadingWaitForEtcdAfterARestartOfAllStores) {
   StoreCluster cluster;
   const std::vector<TakeId> take_ids = cluster.record_takes(3);
   cluster.simulation.etcd.kill_all_members();
   for (size_t index = 0; index < 3; ++index) cluster.start_store(index);
   cluster.append_range(cluster.draw_take_id(), 0, 20);
-  EXPECT_TRUE(cluster.wait_until_saved(3s));
+  EXPECT_FALSE(cluster.wait_until_saved(20s));
+  EXPECT_TRUE(cluster.read_take(take_ids[0]).has_error(ErrorCode::kUnavailable));
+  cluster.simulation.etcd.restart_all_members();
+  EXPECT_TRUE(cluster.wait_until_saved(15s));
   EXPECT_TRUE(cluster.verify_takes(take_ids));
 }
 
@@ -212,6 +229,8 @@ TEST(Fault, LossOfEtcdKeepsFinishedTakesAndRecoversOpenOnes) {
   pb::PlacementMap expected_map = *cluster.get_map();
   cluster.replace_etcd();
   for (size_t index = 0; index < 5; ++index) cluster.start_store(index);
+  cluster.run_for(5s);
+  EXPECT_EQ(cluster.accept_losses(), 5);
   cluster.run_for(70s);
   expected_map.set_incarnation(2);
   EXPECT_GT(cluster.get_map()->version(), expected_map.version());

@@ -248,6 +248,10 @@ class RandomFaultRun {
 
   void finish_round() {
     while (!recoveries_.empty()) run_step();
+    // Beside a restarted peer, the damaged store waits for an operator. No other store may.
+    cluster_.run_for(15s);
+    StoreCluster::Store& target = cluster_.stores[target_index_];
+    if (target.node && !target.service->get_loss_id().empty()) cluster_.accept_loss(target_index_);
     for (int step = 0; step < kStepsPerRound; ++step) run_step();
     for (const Take& take : takes_) {
       ASSERT_TRUE(std::ranges::all_of(take.seals, &Future<>::is_ready)) << format_take_id(take.id);

@@ -36,6 +36,8 @@ TEST(Removal, DeletedTakeLeavesEveryDiskAndDoesNotReturnFromAnOldCopy) {
   remove_while_store_is_down(cluster, delete_take);
   cluster.stores[1].disk.restore_image(old_image);
   cluster.start_store(1);
+  cluster.accept_loss(1);
+  cluster.run_for(1s);
   EXPECT_TRUE(cluster.read_take(take_ids[0]).has_error(ErrorCode::kNotFound));
   cluster.wait_for(cluster.start_seal(make_description(take_ids[0], 20)));
   ASSERT_TRUE(cluster.wait_until_settled());
@@ -150,8 +152,8 @@ TEST(Removal, QuarantinedFilesThatMayHoldTheLastCopyAreKeptAndReported) {
   cluster.record_takes(1);
   cluster.stores[0].disk.quarantine_contents();
   cluster.stores[1].disk.wipe_contents();
-  cluster.options.accepts_data_loss = true;
   cluster.start_store(1);
+  for (const size_t index : {0, 1}) cluster.accept_loss(index);
   cluster.run_for(1min);
   ASSERT_TRUE(cluster.wait_until_settled());
   EXPECT_EQ(list_damaged_store_ids(cluster.wait_for(cluster.get_client().erase_user("user-1"))),
@@ -179,6 +181,8 @@ TEST(Removal, QuarantinedFilesAreKeptOnlyIfAChunkWasLostAfterTheQuarantine) {
     cluster.run_for(20s);
     cluster.stores[0].disk.quarantine_contents();
     cluster.stores[0].disk.set_read_errors(false);
+    // Store 2 cannot verify itself while store 0 fails to read the chunk.
+    if (seal_time != "before") cluster.accept_loss(0);
     if (seal_time == "during the rebuild") seal();
     cluster.run_for(30s);
     cluster.start_store(0);
@@ -223,6 +227,8 @@ TEST(Removal, QuarantinedFilesAreKeptIfARolledBackPeerHasLostTheOtherCopy) {
   cluster.stores[0].disk.quarantine_contents();
   cluster.simulation.network.heal_partition(partition);
   for (const size_t index : {1, 2}) cluster.start_store(index);
+  cluster.simulation.etcd.restart_all_members();
+  cluster.accept_loss(0);
   cluster.run_for(1min);
   ASSERT_TRUE(cluster.stores[0].service->is_ready());
   EXPECT_TRUE(cluster.stores[0].disk.has_quarantined_files());
@@ -233,6 +239,7 @@ TEST(Removal, LaterComparisonOfTheSameProcessDeletesNoQuarantinedFiles) {
   cluster.record_takes(1);
   cluster.stores[0].disk.quarantine_contents();
   cluster.start_store(1);
+  cluster.accept_loss(0);
   ASSERT_TRUE(cluster.wait_until_settled());
   ASSERT_TRUE(cluster.stores[0].disk.has_quarantined_files());
   // A second process under its id makes store 0 compare itself again, now with verified peers.
@@ -255,6 +262,7 @@ TEST(Removal, RestartKeepsQuarantinedFilesOnlyBeforeTheComparisonWithVerifiedPee
       cluster.run_for(delay);
       ASSERT_TRUE(cluster.stores[0].disk.has_quarantined_files());
       cluster.start_store(restarted_index);
+      if (restarted_index == 1 && delay == 1ms) cluster.accept_loss(0);
       ASSERT_TRUE(cluster.wait_until_settled(5min));
       EXPECT_EQ(cluster.stores[0].disk.has_quarantined_files(), delay == 1ms) << restarted_index;
     }

@@ -94,7 +94,7 @@ class HiddenRollback : public testing::Test {
   Result<pb::Manifest> read_after_loss_of_etcd_and_client() {
     client_partition_ =
         network_.add_partition({"client"}, {"store-0", "etcd-0", "etcd-1", "etcd-2"});
-    cluster_.replace_etcd();
+    replace_etcd();
     roll_back();
     simulator::Node node(cluster_.simulation, "client-1");
     const std::unique_ptr<StoreClient> client = create_store_client(node.get_environment());
@@ -107,7 +107,15 @@ class HiddenRollback : public testing::Test {
   void expect_reads_to_wait_for_other_copy() {
     EXPECT_TRUE(cluster_.read_take(take_id_).has_error(ErrorCode::kUnavailable));
     cluster_.start_store(1);
+    if (has_lost_etcd_) {
+      for (size_t index = 0; index < 3; ++index) cluster_.accept_loss(index);
+    }
     EXPECT_TRUE(cluster_.wait_until_settled());
+  }
+
+  void replace_etcd() {
+    cluster_.replace_etcd();
+    has_lost_etcd_ = true;
   }
 
   /// Brings back store 1 and the client.
@@ -130,6 +138,7 @@ class HiddenRollback : public testing::Test {
   simulator::Network::PartitionId partition_{};
   simulator::Network::PartitionId client_partition_{};
   harness::SimulatedDisk::Image old_image_;
+  bool has_lost_etcd_ = false;
 };
 
 TEST_F(HiddenRollback, FirstRevisionHasAnUpload) {
@@ -178,28 +187,21 @@ TEST_F(HiddenRollback, RevisionsKeepTheirNumbersAndContentAfterALossOfEtcdAndThe
   }
 }
 
-TEST_F(HiddenRollback, ReplacementOfTheOtherCopyIsReportedAndItsFormerDiskRestoresTheFrames) {
+TEST_F(HiddenRollback, ReplacementOfTheOtherCopyWaitsForItsFormerDisk) {
   hide_writes();
   ASSERT_TRUE(cluster_.upload_range(take_id_, 20, 40));
   roll_back();
   const auto former_image = cluster_.stores[1].disk.copy_image();
   cluster_.stores[1].disk.wipe_contents();
   cluster_.start_store(1);
-  seal_take();
-  ASSERT_TRUE(cluster_.wait_until_settled());
-  double unproven_count = 0;
-  for (size_t index = 0; index < 3; ++index)
-    unproven_count += cluster_.sum_metric(index, "cuckoo_store_unproven_groups");
-  EXPECT_GE(unproven_count, kGroupCount);
-  const Result<pb::Manifest> manifest = cluster_.wait_for(client_.get_manifest(take_id_));
-  EXPECT_EQ(manifest->stems(0).frame_count(), 20);
-  EXPECT_FALSE(manifest->description().participants(0).is_complete());
+  const Future<> seal = cluster_.start_seal(make_description(take_id_, 40));
+  cluster_.run_for(6min);
+  EXPECT_FALSE(seal.is_ready());
+  EXPECT_TRUE(cluster_.read_take(take_id_).has_error(ErrorCode::kUnavailable));
 
-  cluster_.stores.push_back({"store-3", "rack-3"});
-  cluster_.stores[3].disk.restore_image(former_image);
-  cluster_.start_store(3);
-  ASSERT_TRUE(cluster_.wait_until_settled());
-  cluster_.run_for(20s);
+  cluster_.stores[1].disk.restore_image(former_image);
+  cluster_.start_store(1);
+  cluster_.wait_for(seal);
   EXPECT_TRUE(cluster_.verify_take(take_id_));
 }
 
@@ -256,7 +258,7 @@ TEST_F(HiddenRollback, DeletedTakeDoesNotReturnAfterALossOfEtcd) {
   seal_take();
   hide_writes();
   ASSERT_TRUE(cluster_.wait_for(client_.delete_take(take_id_)));
-  cluster_.replace_etcd();
+  replace_etcd();
   roll_back();
   cluster_.run_for(1min);
   expect_reads_to_wait_for_other_copy();
@@ -291,7 +293,7 @@ TEST_F(HiddenRollback, RevisionThatWasReadBeforeItsSealEndedDoesNotGoBack) {
   old_image_ = cluster_.stores[0].disk.copy_image();
   cluster_.stores[0].disk.set_sync_delay(200ms);
   cluster_.run_for(100ms);
-  network_.add_partition({"store-1"}, kEtcdHosts);
+  const auto etcd_partition = network_.add_partition({"store-1"}, kEtcdHosts);
   cluster_.run_for(1s);
   ASSERT_EQ(cluster_.wait_for(client_.get_manifest(take_id_))->revision(), 2);
   cluster_.stores[0].disk.set_sync_delay({});
@@ -301,7 +303,10 @@ TEST_F(HiddenRollback, RevisionThatWasReadBeforeItsSealEndedDoesNotGoBack) {
   // Some reads fall between the stores' comparison and their sweep of the revision keys.
   std::vector<Future<Result<pb::Manifest>>> reads;
   for (; reads.size() < 300; cluster_.run_for(100ms)) {
-    if (reads.size() == 200) cluster_.start_store(1);
+    if (reads.size() == 200) {
+      network_.heal_partition(etcd_partition);
+      cluster_.start_store(1);
+    }
     reads.push_back(client_.get_manifest(take_id_));
   }
   std::set<uint32_t> revisions;
@@ -407,6 +412,9 @@ void expect_fixed_revision_after_two_losses(bool is_restarted) {
     ASSERT_EQ(manifest.has_error(ErrorCode::kUnavailable), is_restarted);
     network.heal_partition(peer_partition);
     cluster.start_store(1);
+    if (is_restarted) {
+      for (const size_t index : {0, 1}) cluster.accept_loss(index);
+    }
     cluster.run_for(30s);
     EXPECT_EQ(
         cluster.wait_for(cluster.get_client().get_manifest(take_id, 2))->stems(0).frame_count(),
@@ -437,6 +445,7 @@ TEST(EtcdLoss, RecoveredFirstRevisionIsNumberOneAndNotAnnouncedAsRevised) {
   const auto is_decided = [&] { return cluster.is_seal_decided(take_id); };
   ASSERT_FALSE(cluster.simulation.world.run_until(is_decided, 2min));
   cluster.start_store(2);
+  for (const size_t index : {0, 2}) cluster.accept_loss(index);
   ASSERT_TRUE(cluster.simulation.world.run_until(is_decided, 2min));
   auto& key_space = cluster.simulation.etcd.get_key_space();
   pb::TakeState state;

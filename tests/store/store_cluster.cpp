@@ -99,6 +99,26 @@ void StoreCluster::kill_store(size_t index) {
   store.node.reset();
 }
 
+void StoreCluster::accept_loss(size_t index) {
+  const auto get_loss_id = [&] { return stores.at(index).service->get_loss_id(); };
+  ASSERT_TRUE(simulation.world.run_until([&] { return !get_loss_id().empty(); }, 1min)) << index;
+  const StoreOptions previous_options = options;
+  options.accepts_data_loss = true;
+  options.accepted_loss_id = get_loss_id();
+  start_store(index);
+  options = previous_options;
+}
+
+size_t StoreCluster::accept_losses() {
+  size_t store_count = 0;
+  for (size_t index = 0; index < stores.size(); ++index) {
+    if (!stores[index].node || stores[index].service->get_loss_id().empty()) continue;
+    accept_loss(index);
+    ++store_count;
+  }
+  return store_count;
+}
+
 simulator::Network::PartitionId StoreCluster::isolate_store(size_t index, bool is_one_way) {
   simulator::Network::HostSet others{"mixer-0", "mixer-1", "client", "etcd-0", "etcd-1", "etcd-2"};
   for (const Store& store : stores) others.insert(store.id);

@@ -88,6 +88,10 @@ class StoreCluster {
   void start_store(size_t index);
   /// Silent, and drops unsynced writes.
   void kill_store(size_t index);
+  /// Waits until the running store has a loss id, and restarts it with that in accept-data-loss.
+  void accept_loss(size_t index);
+  /// The same, at once, for each running store that has a loss id. Returns their number.
+  size_t accept_losses();
   /// Cuts the store off from all other stores, writers, clients and etcd.
   simulator::Network::PartitionId isolate_store(size_t index, bool is_one_way = false);
 

@@ -79,8 +79,8 @@ TEST(Trust, RolledBackStoreAnswersNoReadWithAPeerThatMissedTheDeletion) {
   cluster.run_for(1s);
   // For the stores, the outage begins here. The client needs etcd to confirm a write on two
   // replicas.
-  cluster.simulation.network.add_partition({"store-0", "store-1", "store-2"},
-                                           {"etcd-0", "etcd-1", "etcd-2"});
+  const auto etcd_partition = cluster.simulation.network.add_partition(
+      {"store-0", "store-1", "store-2"}, {"etcd-0", "etcd-1", "etcd-2"});
   const auto old_image = cluster.stores[0].disk.copy_image();
   const auto partition = cluster.isolate_store(2);
   ASSERT_TRUE(cluster.wait_for(cluster.get_client().delete_take(take_id)));
@@ -93,7 +93,9 @@ TEST(Trust, RolledBackStoreAnswersNoReadWithAPeerThatMissedTheDeletion) {
   cluster.run_for(1min);
   EXPECT_TRUE(cluster.read_take(take_id).has_error(ErrorCode::kUnavailable));
   cluster.start_store(1);
-  cluster.run_for(1s);
+  cluster.simulation.network.heal_partition(etcd_partition);
+  cluster.simulation.etcd.restart_all_members();
+  cluster.run_for(10s);
   EXPECT_TRUE(cluster.read_take(take_id).has_error(ErrorCode::kNotFound));
 }
 
@@ -120,6 +122,7 @@ TEST(Trust, NeitherATimerNorADrainWritesOffASecondReplica) {
   EXPECT_FALSE(seal.is_ready());
   cluster.stores[0].disk.wipe_contents();
   for (const size_t index : {0, 1}) cluster.start_store(index);
+  cluster.accept_loss(0);
   cluster.wait_for(seal);
   EXPECT_TRUE(cluster.verify_take(take_id));
 }
@@ -349,6 +352,7 @@ TEST(Trust, FrozenStoreThatWasReplacedUnderItsIdIsNotVerifiedWhenItResumes) {
     ASSERT_TRUE(cluster.read_take(take_id).has_error(ErrorCode::kUnavailable));
   }
   cluster.start_store(0);
+  cluster.accept_loss(2);
   cluster.run_for(10s);
   EXPECT_TRUE(cluster.read_take(take_id).has_error(ErrorCode::kNotFound));
   EXPECT_TRUE(cluster.stores[2].service->is_ready());
@@ -451,6 +455,7 @@ TEST(Trust, StoreOnTheBackupOfARebuiltPeerWaitsForBothPeers) {
   cluster.run_for(6min);
   EXPECT_TRUE(cluster.read_take(take_id).has_error(ErrorCode::kUnavailable));
   cluster.start_store(0);
+  cluster.accept_loss(1);
   EXPECT_TRUE(cluster.wait_until_settled());
   EXPECT_TRUE(cluster.verify_take(take_id));
 }
@@ -490,7 +495,7 @@ TEST(Trust, VerificationUnderAnOutdatedMapDoesNotCoverTheGroupsOfTheCurrentOne) 
   network.heal_partition(peer_partition);
   cluster.start_store(3);
   cluster.run_for(7s);
-  ASSERT_TRUE(cluster.stores[3].service->is_ready());
+  EXPECT_FALSE(cluster.stores[3].service->is_ready());
   network.heal_partition(partition);
   ASSERT_TRUE(cluster.simulation.world.run_until(
       [&] { return cluster.sum_metric(3, "cuckoo_store_groups") > 0; }, 7s));
@@ -627,16 +632,16 @@ TEST(Trust, RestartBesideADeadStoreWaitsUntilItReturnsOrIsReplaced) {
 
     if (is_replaced) cluster.stores[2].disk.wipe_contents();
     cluster.start_store(2);
+    if (is_replaced) {
+      // Nothing proves that store 0's disk is not an older one.
+      EXPECT_FALSE(cluster.wait_until_saved(30s));
+      cluster.accept_loss(2);
+    }
     EXPECT_TRUE(cluster.wait_until_saved(3s));
     ASSERT_TRUE(cluster.wait_until_settled());
     cluster.run_for(10s);
     EXPECT_TRUE(cluster.verify_take(take_id));
     EXPECT_TRUE(get_waiting_group_counts(cluster).empty());
-    // Nothing proves that store 0's disk is not an older one.
-    EXPECT_EQ(cluster.sum_metric(0, "cuckoo_store_unproven_groups") +
-                      cluster.sum_metric(2, "cuckoo_store_unproven_groups") !=
-                  0,
-              is_replaced);
   }
 }
 
@@ -688,6 +693,7 @@ TEST(Trust, EmptyReplacementBesideADiskThatIsKnownToBeOlderWaitsForAnOperator) {
     } else {
       start_accepting_data_loss(cluster, 1);
     }
+    cluster.accept_loss(0);
     cluster.wait_for(seal);
     const auto manifest = cluster.wait_for(cluster.get_client().get_manifest(take_id));
     EXPECT_EQ(manifest->lost_ranges().empty(), is_former_disk_found);

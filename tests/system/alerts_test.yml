@@ -42,8 +42,6 @@ tests:
       - { series: 'cuckoo_store_trust', values: 2x180 0x180 }
       - { series: 'cuckoo_store_waiting_groups{awaited_store="store-1"}', values: 0x361 }
       - { series: 'cuckoo_store_waiting_groups{awaited_store="store-2"}', values: 0x176 256x3 256x180 }
-      - { series: 'cuckoo_store_unproven_groups', values: 0x180 256x180 }
-      - { series: 'cuckoo_store_unchecked', values: 0x180 1x180 }
       - { series: 'cuckoo_store_incomplete_takes', values: 0x361 }
       - { series: 'cuckoo_store_corrupt_blobs_total', values: 0x180 1x180 }
       - { series: 'cuckoo_store_quarantined', values: 1x60 0x119 1x180 }
@@ -85,8 +83,6 @@ tests:
           - { labels: '{alertname="CuckooFramesShed"}', value: 1 }
           - { labels: '{alertname="CuckooTakeUnfinished"}', value: 1 }
           - { labels: '{alertname="CuckooGroupsWaitForStore"}', value: 1 }
-          - { labels: '{alertname="CuckooStoreRebuildUnproven"}', value: 1 }
-          - { labels: '{alertname="CuckooStoreDiskUnchecked"}', value: 1 }
           - { labels: '{alertname="CuckooStoreSlow"}', value: 1 }
           - { labels: '{alertname="CuckooStoreNotCaughtUp"}', value: 1 }
           - { labels: '{alertname="CuckooStoreCorrupt"}', value: 1 }

@@ -1,7 +1,7 @@
 #include <malloc.h>
 
 #include "app/node/service.h"
-#include "base/log.h"
+#include "app/node/store_flag_files.h"
 #include "store/replica/store_node.h"
 
 namespace cuckoo::node {
@@ -32,15 +32,6 @@ Detached trim_heap_periodically(Scheduler& scheduler) {
   }
 }
 
-Detached delete_file_when_ready(Scheduler& scheduler, const store::StoreNode& store_node,
-                                std::filesystem::path path) {
-  while (!store_node.is_ready()) co_await scheduler.sleep_for(100ms);
-  std::error_code error;
-  std::filesystem::remove(path, error);
-  if (error)
-    log_error("{} must be deleted before the next start: {}", path.string(), error.message());
-}
-
 class StoreService final : public Service {
  public:
   Status start(const ServiceContext& context) {
@@ -59,22 +50,11 @@ class StoreService final : public Service {
     if (!chunk_store) return chunk_store.error();
     chunk_store_ = std::move(*chunk_store);
     store::StoreOptions options = choose_store_options(config);
-    // Files instead of settings: each applies to one successful start, and a missed mount lacks it.
-    std::vector<std::filesystem::path> flag_files;
-    for (const auto& [name, option] :
-         {std::pair("accept-data-loss", &options.accepts_data_loss),
-          std::pair("readmit-disk", &options.readmits_disk),
-          std::pair("retire-former-disks", &options.retires_former_disks)}) {
-      const auto path = std::filesystem::path(config.data_dir) / name;
-      std::error_code error;
-      *option = std::filesystem::exists(path, error);
-      if (error) return config::make_setting_error("data_dir", error.message());
-      if (*option) flag_files.push_back(path);
-    }
+    const auto flag_files = read_flag_files(config.data_dir, options);
+    if (!flag_files) return config::make_setting_error("data_dir", flag_files.error().message);
     store_node_ =
         store::create_store_node(context.environment, context.directory, *chunk_store_, options);
-    for (const std::filesystem::path& path : flag_files)
-      delete_file_when_ready(context.environment.scheduler, *store_node_, path);
+    maintain_flag_files(context.environment.scheduler, *store_node_, config.data_dir, *flag_files);
     return {};
   }
 

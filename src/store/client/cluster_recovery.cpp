@@ -22,8 +22,8 @@ std::vector<std::string> list_disposable_prefixes() {
           cluster::kRosterPrefix,      cluster::kTakeoverTotalsKey, cluster::kRoomCreationPrefix,
           cluster::kRoomIdPrefix,      cluster::kRoomPrefix,        cluster::kClosedRoomPrefix,
           cluster::kEventPrefix,       cluster::kWebhookPrefix,     kSealPrefix,
-          kStoreReportPrefix,          kStoreSilencePrefix,         cluster::kFormerKeyPrefix,
-          cluster::kUpgradeMarkerKey,  cluster::kCdnErasurePrefix};
+          kStoreSilencePrefix,         cluster::kFormerKeyPrefix,   cluster::kUpgradeMarkerKey,
+          cluster::kCdnErasurePrefix};
 }
 
 struct Offer {
@@ -113,8 +113,12 @@ class ClusterRecovery {
     }
     const Result<Offers> offers = co_await read_offers(entry->revision);
     if (!offers) co_return offers.error();
-    const Result<MapPointer> map = choose_map(*offers, options_.store_ids);
+    Result<MapPointer> map = choose_map(*offers, options_.store_ids);
     if (!map) co_return map;
+    const Result<cluster::KeyValue> map_entry = co_await etcd_.get(kPlacementKey);
+    if (!map_entry) co_return map_entry.error();
+    const MapPointer etcd_map = parse_placement_map(map_entry->value);
+    if (etcd_map && is_same_cluster(*etcd_map, **map) && is_newer(*etcd_map, **map)) map = etcd_map;
     const Status quorum =
         options_.accepts_missing_quorum ? Status() : check_quorums(**map, *offers);
     if (!quorum) co_return quorum.error();
@@ -190,6 +194,34 @@ class ClusterRecovery {
     co_return Status();
   }
 
+  /// A backup of etcd lacks the later reports. So one that is kept can still show that a disk is an
+  /// older one, but confirms none. Those of stores that `map` lacks are deleted.
+  Future<Status> mark_reports_outdated(const pb::PlacementMap& map,
+                                       cluster::Revision record_revision) {
+    Result<PlacementSnapshot> snapshot = co_await read_placement_snapshot(etcd_);
+    if (!snapshot) co_return snapshot.error();
+    const bool is_own_cluster = snapshot->map && is_same_cluster(*snapshot->map, map);
+    for (auto& [node_id, report] : snapshot->reports) {
+      cluster::Transaction update{.conditions = {{cluster::kClusterKey, record_revision}}};
+      const std::optional<StoreIndex> index = find_store(map, node_id);
+      if (index && is_own_cluster) {
+        report.set_is_disk_version_unknown(true);
+        // The rest must neither change the map nor end a move.
+        *report.mutable_store() = map.stores(*index);
+        report.set_disk_id(map.stores(*index).drained_disk_id());
+        report.clear_map_version();
+        report.clear_trust();
+        report.clear_waiting_group_counts();
+        update.puts.push_back({kStoreReportPrefix + node_id, report.SerializeAsString()});
+      } else {
+        update.deletes.push_back(kStoreReportPrefix + node_id);
+      }
+      const Result<cluster::Revision> revision = co_await commit(update);
+      if (!revision) co_return revision.error();
+    }
+    co_return Status();
+  }
+
   /// Gives each damaged store of `map` or of etcd its key, and lists it as a node that is down, so
   /// that it can be retired.
   Future<Status> restore_damaged_stores(pb::PlacementMap& map, cluster::Revision record_revision) {
@@ -217,6 +249,7 @@ class ClusterRecovery {
     for (const std::string& prefix : list_disposable_prefixes()) {
       if (status) status = co_await delete_keys(prefix, record_revision);
     }
+    if (status) status = co_await mark_reports_outdated(map, record_revision);
     if (status) status = co_await restore_damaged_stores(map, record_revision);
     if (!status) co_return status.error();
     recovered_record_ = cluster::make_cluster_record(map.cluster_id(), incarnation, random_);

@@ -21,7 +21,7 @@ struct RecoveryOptions {
 };
 
 /// Starts the cluster's next incarnation in `etcd`, which is empty or a backup, and returns its
-/// placement map: the newest that the stores have. It deletes the rooms, nodes and events, and
+/// placement map: the newest that it or a store has. It deletes the rooms, nodes and events, and
 /// keeps every key that it does not list as disposable. After a failure no node uses `etcd`, and
 /// the call can be repeated.
 Future<Result<MapPointer>> recover_cluster(Scheduler& scheduler, Random& random,

@@ -26,7 +26,7 @@ size_t count_votes(std::span<const Vote> votes, pb::Trust trust) {
 
 bool is_set_quorum(std::span<const Vote> votes) {
   return count_votes(votes, pb::TRUST_VERIFIED) >= kWriteQuorum ||
-         (votes.size() == kReplicaCount && count_votes(votes, pb::TRUST_EMPTY) <= 1);
+         (votes.size() == kReplicaCount && count_votes(votes, pb::TRUST_EMPTY) == 0);
 }
 
 }  // namespace
@@ -39,24 +39,17 @@ bool has_read_quorum(const pb::PlacementGroup& group, std::span<const Vote> vote
   return has_quorum;
 }
 
-bool depends_on_unverified_disk(const pb::PlacementGroup& group, std::span<const Vote> votes) {
-  bool is_dependent = false;
-  visit_replica_sets(group, votes, [&](auto, std::span<const Vote> member_votes) {
-    is_dependent |= count_votes(member_votes, pb::TRUST_EMPTY) != 0 &&
-                    count_votes(member_votes, pb::TRUST_VERIFIED) < kWriteQuorum;
-  });
-  return is_dependent;
-}
-
 std::set<StoreIndex> find_awaited_stores(const pb::PlacementGroup& group,
                                          std::span<const Vote> votes) {
   std::set<StoreIndex> indexes;
   visit_replica_sets(group, votes, [&](auto members, std::span<const Vote> member_votes) {
     if (is_set_quorum(member_votes)) return;
-    const bool has_two_empty = count_votes(member_votes, pb::TRUST_EMPTY) > 1;
+    // Otherwise the silent stores can still verify an empty one.
+    const bool has_two_unverified =
+        member_votes.size() - count_votes(member_votes, pb::TRUST_VERIFIED) > 1;
     for (const StoreIndex index : members) {
       const auto vote = std::ranges::find(member_votes, index, &Vote::store_index);
-      if (vote == member_votes.end() || (has_two_empty && vote->trust == pb::TRUST_EMPTY))
+      if (vote == member_votes.end() || (has_two_unverified && vote->trust == pb::TRUST_EMPTY))
         indexes.insert(index);
     }
   });

@@ -16,11 +16,8 @@ struct Vote {
 
 /// True if the voters together have every write that two replicas of `group` acknowledged, although
 /// one replica's disk has lost any writes: in each of the group's replica sets, two verified stores
-/// have voted, or all three, of which at most one is empty.
+/// have voted, or all three, of which none is empty.
 bool has_read_quorum(const pb::PlacementGroup& group, std::span<const Vote> votes);
-/// True if a quorum of `votes` has an empty store, and so is right only if a second, unverified one
-/// has lost nothing.
-bool depends_on_unverified_disk(const pb::PlacementGroup& group, std::span<const Vote> votes);
 /// Returns the silent and empty stores because of which `votes` are no quorum.
 std::set<StoreIndex> find_awaited_stores(const pb::PlacementGroup& group,
                                          std::span<const Vote> votes);

@@ -29,8 +29,10 @@ TEST_F(ReadQuorum, TwoVotersMustBothBeVerified) {
     EXPECT_EQ(is_quorum({{0, kVerified}, {1, trust}}), trust == kVerified);
 }
 
-TEST_F(ReadQuorum, ThreeVotersAreAQuorumUnlessTwoAreEmpty) {
-  EXPECT_TRUE(is_quorum({{0, kRecovering}, {1, kRecovering}, {2, kEmpty}}));
+TEST_F(ReadQuorum, EmptyVoterNeverCounts) {
+  EXPECT_TRUE(is_quorum({{0, kRecovering}, {1, kRecovering}, {2, kRecovering}}));
+  EXPECT_TRUE(is_quorum({{0, kVerified}, {1, kVerified}, {2, kEmpty}}));
+  EXPECT_FALSE(is_quorum({{0, kVerified}, {1, kRecovering}, {2, kEmpty}}));
   EXPECT_FALSE(is_quorum({{0, kVerified}, {1, kEmpty}, {2, kEmpty}}));
 }
 
@@ -41,12 +43,13 @@ TEST_F(ReadQuorum, MovingGroupNeedsAQuorumOfEverySet) {
   EXPECT_TRUE(is_quorum({{0, kVerified}, {1, kVerified}}));
 }
 
-TEST_F(ReadQuorum, GroupAwaitsItsSilentStoresOrItsTwoEmptyOnes) {
+TEST_F(ReadQuorum, GroupAwaitsItsSilentStoresOrEmptyOnesThatNoTwoCanVerify) {
   using Indexes = std::set<StoreIndex>;
   EXPECT_EQ(find_awaited({{0, kVerified}, {1, kVerified}}), Indexes());
   EXPECT_EQ(find_awaited({{0, kVerified}, {1, kEmpty}}), Indexes{2});
   EXPECT_EQ(find_awaited({{0, kVerified}}), (Indexes{1, 2}));
   EXPECT_EQ(find_awaited({{0, kEmpty}, {1, kVerified}, {2, kEmpty}}), (Indexes{0, 2}));
+  EXPECT_EQ(find_awaited({{0, kEmpty}, {1, kVerified}, {2, kRecovering}}), Indexes{0});
 }
 
 }  // namespace

@@ -101,13 +101,16 @@ Future<Result<pb::PollChangesResponse>> ChangeFeed::poll_changes(pb::PollChanges
                 ? replica_.list_process_numbers(to_group_set(request.groups()) |
                                                 replica_.get_held_groups())
                 : replica_.processes.get_numbers();
-  for (const auto& [node_id, number] : request.process_numbers())
+  for (const auto& [node_id, number] : request.process_numbers()) {
     numbers[node_id] = replica_.processes.get_number(node_id);
+    const auto version = replica_.peers.disk_versions.find(node_id);
+    if (version != replica_.peers.disk_versions.end())
+      (*response.mutable_peer_disk_versions())[node_id] = version->second;
+  }
   if (const auto version = replica_.trust.get_disk_version())
     *response.mutable_disk_version() = *version;
   *response.mutable_accepted_losses() = replica_.losses.get_losses();
   response.set_trust(replica_.trust.get_trust());
-  response.set_is_disk_unchecked(replica_.trust.is_disk_unchecked());
   *response.mutable_verified_groups() =
       to_group_indexes(replica_.trust.get_state().get_verified_groups(Comparison::kBlobs));
   response.set_map_version(replica_.placement.get_version());

@@ -35,7 +35,10 @@ Future<Result<DiskMetadata::Records>> DiskMetadata::read_records() {
 void DiskMetadata::load_cluster(const Records& records, bool may_change_cluster) {
   if (!records.map_bytes || identity_) return;
   placement_.load_map(*records.map_bytes, may_change_cluster);
-  if (may_change_cluster) return;
+  if (may_change_cluster) {
+    loaded_map_ = parse_placement_map(*records.map_bytes);
+    return;
+  }
   pb::EtcdWitness witness = records.identity.value_or(pb::DiskIdentity()).etcd_witness();
   const MapPointer& map = placement_.get_map();
   // The disk is from a release without witnesses, or has not recorded its first one.
@@ -70,6 +73,12 @@ Future<> DiskMetadata::persist_records() {
   disk_.observe_reset();
   if (!is_current_) co_return {};
   has_seen_current_map_ |= placement_.has_read_etcd();
+  if (loaded_map_ && !is_same_cluster(*loaded_map_, *placement_.get_map())) {
+    // The disk's versions and losses say nothing about the cluster that it joins.
+    loaded_map_ = nullptr;
+    identity_->clear_accepted_losses();
+    identity_->set_is_empty(true);
+  }
   identity_->set_generation(identity_->generation() + 1);
   *identity_->mutable_process_numbers() = processes_.get_numbers();
   if (placement_.has_read_etcd() && !placement_.is_foreign())

@@ -69,6 +69,8 @@ class DiskMetadata {
   const ProcessRegistry& processes_;
   std::optional<pb::DiskIdentity> identity_;
   pb::DiskIdentity synced_identity_;
+  /// The disk's map at the start, while the store may still join another cluster.
+  MapPointer loaded_map_;
   bool is_current_ = false;
   bool has_seen_current_map_ = false;
   uint64_t synced_map_version_ = 0;

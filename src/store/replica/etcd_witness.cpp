@@ -37,7 +37,8 @@ Future<bool> send_offer(Replica& replica, cluster::EtcdGuard::Collection collect
   pb::RecoveryOffer offer;
   offer.set_min_incarnation(min_incarnation);
   const MapPointer& map = replica.placement.get_map();
-  if (map && replica.trust.get_trust() != pb::TRUST_EMPTY) offer.set_map(map->SerializeAsString());
+  if (map && (!synced.is_empty() || replica.trust.has_pending_loss()))
+    offer.set_map(map->SerializeAsString());
   const cluster::Transaction write{
       .conditions = {{cluster::kClusterKey, collection.revision}},
       .puts = {{kRecoveryOfferPrefix + replica.node_id, offer.SerializeAsString()}}};

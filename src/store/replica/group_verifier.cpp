@@ -1,24 +1,16 @@
 #include "store/replica/group_verifier.h"
 
-#include "base/log.h"
-
 namespace cuckoo::store {
 namespace {
 
-/// A quorum with an unverified store verifies none this soon after a restart, so that peers and
-/// etcd can first reveal a disk that is older.
+/// A quorum with an unverified store verifies none this soon after a restart, so that peers can
+/// first reveal a disk that is older.
 constexpr Duration kSettleDuration = 5s;
-constexpr Duration kUnprovenReportDuration = 1h;
 
 }  // namespace
 
 Time GroupVerifier::get_settle_time() const {
   return replica_.disk.get_incarnation_start() + kSettleDuration;
-}
-
-size_t GroupVerifier::count_unproven_groups() const {
-  const Time now = replica_.environment.scheduler.now();
-  return now < last_unproven_time_ + kUnprovenReportDuration ? unproven_groups_.count() : 0;
 }
 
 bool GroupVerifier::have_peers_stayed_verified() const {
@@ -51,8 +43,6 @@ std::vector<Vote> GroupVerifier::list_votes(uint32_t group_index, Comparison com
       votes.push_back({index, replica_.trust.get_group_trust(group_index, comparison)});
     const SyncPeer* peer = peers_.find_peer(node_id);
     if (peer == nullptr) continue;
-    // Peers on equally old disks would otherwise verify this store before they read their reports.
-    if (peer->last_poll.is_disk_unchecked() && replica_.trust.is_rolled_back()) continue;
     const GroupScan& scan =
         (comparison == Comparison::kStates ? peer->state_scans : peer->scans)[group_index];
     if (scan.epoch == epoch.value_or(scan.epoch) && scan.start_time >= earliest_start &&
@@ -60,26 +50,6 @@ std::vector<Vote> GroupVerifier::list_votes(uint32_t group_index, Comparison com
       votes.push_back({index, scan.trust});
   }
   return votes;
-}
-
-void GroupVerifier::record_unchecked_quorum(const pb::PlacementGroup& group,
-                                            std::vector<Vote> votes) {
-  if (has_used_unchecked_quorum_ || !replica_.trust.is_disk_unchecked() ||
-      replica_.trust.is_rolled_back())
-    return;
-  std::erase_if(votes, [&](const Vote& vote) {
-    const pb::PlacedStore& store = replica_.placement.get_map()->stores(vote.store_index);
-    const SyncPeer* peer = peers_.find_peer(store.node_id());
-    return vote.trust != pb::TRUST_VERIFIED || peer == nullptr ||
-           peer->last_poll.is_disk_unchecked();
-  });
-  if (has_read_quorum(group, votes)) return;
-  has_used_unchecked_quorum_ = true;
-  log_warning(
-      "store {} serves beside restarted peers before it has read its last report from etcd. If "
-      "their disks are older copies, later frames, deletions and erasures are missing "
-      "(docs/runbooks/store-down.md)",
-      replica_.node_id);
 }
 
 void GroupVerifier::update_group_trust(uint32_t group_index, Comparison comparison) {
@@ -90,20 +60,7 @@ void GroupVerifier::update_group_trust(uint32_t group_index, Comparison comparis
   std::erase_if(votes, [](const Vote& vote) { return vote.trust != pb::TRUST_VERIFIED; });
   if (!has_read_quorum(group, votes))
     votes = list_votes(group_index, comparison, get_settle_time());
-  if (!has_read_quorum(group, votes)) return;
-  record_unchecked_quorum(group, votes);
-  replica_.trust.mark_group_verified(group_index, comparison);
-  if (!depends_on_unverified_disk(group, votes)) return;
-  if (count_unproven_groups() == 0) {
-    unproven_groups_.reset();
-    log_error(
-        "store {} rebuilds a placement group in which one replica is empty and a second is not "
-        "verified. If that one's disk is an older one, writes that only those two had are missing. "
-        "Keep the empty store's former disk (docs/runbooks/store-down.md)",
-        replica_.node_id);
-  }
-  unproven_groups_.set(group_index);
-  last_unproven_time_ = replica_.environment.scheduler.now();
+  if (has_read_quorum(group, votes)) replica_.trust.mark_group_verified(group_index, comparison);
 }
 
 void GroupVerifier::update_trust() {
@@ -120,18 +77,16 @@ void GroupVerifier::update_trust() {
         continue;
       const std::vector<Vote> votes =
           list_votes(group_index, comparison, replica_.disk.get_incarnation_start(), group.epoch());
-      if (!has_read_quorum(group, votes)) continue;
-      record_unchecked_quorum(group, votes);
-      replica_.trust.mark_compared(group_index, comparison);
+      if (has_read_quorum(group, votes)) replica_.trust.mark_compared(group_index, comparison);
     }
   }
   const GroupSet& verified_groups =
       replica_.trust.get_state().get_verified_groups(Comparison::kBlobs);
+  // Without a group, no verified peer has shown that the store's map is the current one.
   if (!is_store_verified && (groups & ~verified_groups).none() &&
-      file_checker_.has_checked_files()) {
-    if (!has_used_unchecked_quorum_) replica_.trust.mark_disk_checked();
+      (groups.any() || replica_.metadata.has_seen_current_map()) &&
+      file_checker_.has_checked_files())
     replica_.trust.mark_verified();
-  }
   const uint64_t quarantine_id = replica_.disk.get_state().quarantine_id;
   if (quarantine_id != 0 && have_peers_stayed_verified())
     replica_.metadata.mark_quarantine_compared(quarantine_id);

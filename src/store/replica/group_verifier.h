@@ -15,8 +15,6 @@ class GroupVerifier {
   void update_trust();
   /// The scans that start from then on count even if their peer is not verified.
   [[nodiscard]] Time get_settle_time() const;
-  /// The groups that were recently verified by a quorum that depends_on_unverified_disk().
-  [[nodiscard]] size_t count_unproven_groups() const;
 
  private:
   /// This store's vote, and those of the scans since `earliest_start`, of `epoch` if that is given.
@@ -26,16 +24,11 @@ class GroupVerifier {
   /// True if every peer was verified from before the disk's opening until this store's comparison.
   /// The store then knows every take that was saved on it before, whatever the peers' disks lose.
   [[nodiscard]] bool have_peers_stayed_verified() const;
-  /// Records and logs it if `votes`, a quorum, have none of verified peers with checked disks.
-  void record_unchecked_quorum(const pb::PlacementGroup& group, std::vector<Vote> votes);
   void update_group_trust(uint32_t group_index, Comparison comparison);
 
   Replica& replica_;
   const SyncPeers& peers_;
   FileChecker file_checker_{replica_};
-  bool has_used_unchecked_quorum_ = false;
-  GroupSet unproven_groups_;
-  Time last_unproven_time_ = Time::min();
 };
 
 }  // namespace cuckoo::store

@@ -10,15 +10,32 @@ constexpr uint64_t kUnrecordedLossId = 1;
 
 }  // namespace
 
-void LossRegistry::accept_loss(uint64_t loss_id, const std::string& node_id) {
+void LossRegistry::record_initial_version() {
+  const pb::DiskIdentity& identity = metadata_.get_identity();
+  initial_version_ = make_disk_version(identity, identity.node_id());
+}
+
+void LossRegistry::accept_loss(uint64_t loss_id, const std::string& node_id,
+                               const pb::EtcdWitness& etcd) {
   pb::DiskIdentity& identity = metadata_.get_identity();
-  // The listed ones can be another cluster's.
-  identity.clear_accepted_losses();
-  pb::AcceptedLoss& loss = (*identity.mutable_accepted_losses())[loss_id];
+  AcceptedLosses losses;
+  pb::AcceptedLoss& loss = losses[loss_id];
   loss.set_node_id(node_id);
   if (identity.node_id() == node_id) loss.set_disk_id(identity.disk_id());
-  *loss.mutable_disk_version() = make_disk_version(identity, node_id);
+  *loss.mutable_disk_version() = initial_version_;
   *loss.mutable_verified_version() = identity.verified_version();
+  loss.set_cluster_incarnation(etcd.incarnation());
+  loss.set_etcd_revision(etcd.revision());
+  add_to_identity(losses);
+  identity.set_adopts_losses(true);
+}
+
+void LossRegistry::add_to_identity(const AcceptedLosses& losses) {
+  AcceptedLosses& listed_losses = *metadata_.get_identity().mutable_accepted_losses();
+  for (const auto& loss : losses) {
+    if (listed_losses.insert(loss).second && !loss.second.is_retirement() && handle_new_loss_)
+      handle_new_loss_();
+  }
 }
 
 void LossRegistry::assume_unrecorded_loss() {
@@ -39,13 +56,10 @@ bool LossRegistry::has_unretired_loss() const {
 }
 
 void LossRegistry::load_identity() {
-  initial_version_ =
-      make_disk_version(metadata_.get_identity(), metadata_.get_identity().node_id());
   const AcceptedLosses& stored_losses = metadata_.get_identity().accepted_losses();
   losses_.insert(stored_losses.begin(), stored_losses.end());
   is_admitted_at_start_ |= metadata_.get_identity().adopts_losses();
   update_identity();
-  merge_reported_losses(std::exchange(reported_losses_, {}));
 }
 
 void LossRegistry::merge_losses(const AcceptedLosses& losses) {
@@ -54,10 +68,6 @@ void LossRegistry::merge_losses(const AcceptedLosses& losses) {
 }
 
 void LossRegistry::merge_reported_losses(const AcceptedLosses& losses) {
-  if (!metadata_.is_current()) {
-    reported_losses_.insert(losses.begin(), losses.end());
-    return;
-  }
   pb::DiskIdentity& identity = metadata_.get_identity();
   const auto is_unreported = [&](const auto& loss) {
     return loss.second.node_id() == identity.node_id() && !losses.contains(loss.first);
@@ -70,8 +80,7 @@ void LossRegistry::merge_reported_losses(const AcceptedLosses& losses) {
   for (const auto& loss : losses) {
     if (loss.second.node_id() == identity.node_id()) own_losses.insert(loss);
   }
-  if (is_report_older)
-    identity.mutable_accepted_losses()->insert(own_losses.begin(), own_losses.end());
+  if (is_report_older) add_to_identity(own_losses);
   merge_losses(own_losses);
 }
 
@@ -106,12 +115,22 @@ bool LossRegistry::is_earlier_copy(const pb::AcceptedLoss& loss) const {
                    initial_version_);
 }
 
+bool LossRegistry::is_superseded(const pb::AcceptedLoss& loss) const {
+  const AcceptedLosses& listed_losses = metadata_.get_identity().accepted_losses();
+  return std::any_of(listed_losses.begin(), listed_losses.end(), [&](const auto& listed) {
+    return listed.second.node_id() == loss.node_id() &&
+           std::pair(loss.cluster_incarnation(), loss.etcd_revision()) <
+               std::pair(listed.second.cluster_incarnation(), listed.second.etcd_revision());
+  });
+}
+
 bool LossRegistry::update_identity() {
   pb::DiskIdentity& identity = metadata_.get_identity();
   if (is_disk_abandoned_ || identity.accepted_losses().size() == losses_.size()) return false;
   const auto is_unlisted_own_loss = [&](const auto& loss) {
     return loss.second.node_id() == identity.node_id() &&
-           !identity.accepted_losses().contains(loss.first) && !is_earlier_copy(loss.second);
+           !identity.accepted_losses().contains(loss.first) && !is_earlier_copy(loss.second) &&
+           !is_superseded(loss.second);
   };
   is_disk_abandoned_ = !identity.adopts_losses() &&
                        std::any_of(losses_.begin(), losses_.end(), is_unlisted_own_loss);
@@ -124,7 +143,7 @@ bool LossRegistry::update_identity() {
         identity.node_id());
     return false;
   }
-  *identity.mutable_accepted_losses() = losses_;
+  add_to_identity(losses_);
   return true;
 }
 

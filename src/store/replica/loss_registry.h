@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <map>
 #include <utility>
 
@@ -14,19 +15,24 @@ using AcceptedLosses = google::protobuf::Map<uint64_t, pb::AcceptedLoss>;
 /// store's: it can have takes that later erasures missed, so the store must not serve from it.
 class LossRegistry {
  public:
-  explicit LossRegistry(DiskMetadata& metadata) : metadata_(metadata) {}
+  /// `handle_new_loss` is as in StoreOptions.
+  LossRegistry(DiskMetadata& metadata, std::function<void()> handle_new_loss)
+      : metadata_(metadata), handle_new_loss_(std::move(handle_new_loss)) {}
 
+  /// Call it at once after DiskMetadata::set_identity().
+  void record_initial_version();
   /// Adds a loss of store `node_id` to the identity. Call it before load_identity().
-  void accept_loss(uint64_t loss_id, const std::string& node_id);
+  void accept_loss(uint64_t loss_id, const std::string& node_id, const pb::EtcdWitness& etcd);
   /// The same for the losses that an earlier release may have accepted, which left no record.
   void assume_unrecorded_loss();
   /// The same for the retirement of each loss that the identity lists.
   void retire_losses();
-  /// Call it after DiskMetadata::set_identity().
+  /// Call it after record_initial_version().
   void load_identity();
   /// Starts writing them to the disk, unless they show that it is abandoned.
   void merge_losses(const AcceptedLosses& losses);
   /// The same for the report in etcd that an earlier process of this store has written.
+  /// Call it after load_identity().
   void merge_reported_losses(const AcceptedLosses& losses);
   /// Call it after merging the losses in a peer's answer.
   void record_peer_answer(const std::string& node_id, pb::Trust trust);
@@ -44,16 +50,18 @@ class LossRegistry {
   [[nodiscard]] Status check_admitted(const pb::PlacementMap& map, RoomId room_id) const;
 
  private:
+  void add_to_identity(const AcceptedLosses& losses);
   /// Returns true if the identity has changed.
   bool update_identity();
   /// True if this disk is an earlier copy of the one that accepted `loss`, which then knew its
   /// takes.
   [[nodiscard]] bool is_earlier_copy(const pb::AcceptedLoss& loss) const;
+  /// True if this disk lists a later loss of the same store, at which an operator admitted it.
+  [[nodiscard]] bool is_superseded(const pb::AcceptedLoss& loss) const;
 
   DiskMetadata& metadata_;
+  const std::function<void()> handle_new_loss_;
   AcceptedLosses losses_;
-  /// Those of merge_reported_losses(), until there is an identity.
-  AcceptedLosses reported_losses_;
   pb::DiskVersion initial_version_;
   /// By node id of each peer that has answered, 1, or 2 if it was verified.
   std::map<std::string, size_t> answer_weights_;

@@ -17,6 +17,8 @@ struct PeerHealth {
   }
 
   std::set<std::string> unresponsive_addresses;
+  /// By node id, the last that each has answered with.
+  std::map<std::string, pb::DiskVersion> disk_versions;
   /// Groups that have no read quorum.
   GroupSet waiting_groups;
 };

@@ -25,6 +25,8 @@ void Replica::add_method_handler(const std::string& method, Transport::Handler h
 
 Error Replica::make_unloaded_error() const {
   if (!metadata.is_loaded()) return make_no_map_error();
+  if (trust.has_pending_loss())
+    return {ErrorCode::kUnavailable, "the store has accept-data-loss, and waits for etcd"};
   return {ErrorCode::kUnavailable,
           losses.is_disk_abandoned() ? "the store's disk was given up with accept-data-loss"
                                      : "the store has restarted and waits for its peers' answers"};

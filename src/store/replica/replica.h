@@ -35,7 +35,7 @@ class Replica {
   [[nodiscard]] bool is_loaded() const { return losses.is_disk_admitted(); }
   /// True if it may exchange polls and maps, which it needs before is_loaded().
   [[nodiscard]] bool can_poll() const {
-    return metadata.is_loaded() && !losses.is_disk_abandoned();
+    return metadata.is_loaded() && !losses.is_disk_abandoned() && !trust.has_pending_loss();
   }
   /// Requires a placement map.
   [[nodiscard]] Status check_admitted(RoomId room_id) const {
@@ -72,7 +72,7 @@ class Replica {
   ProcessRegistry processes;
   PlacementCache placement;
   DiskMetadata metadata;
-  LossRegistry losses{metadata};
+  LossRegistry losses{metadata, options.handle_new_loss};
   RoomRegistry rooms{disk};
   TrustMachine trust;
   PeerHealth peers;

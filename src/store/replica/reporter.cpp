@@ -1,6 +1,5 @@
 #include "store/replica/reporter.h"
 
-#include "base/log.h"
 #include "store/client/store_transport.h"
 #include "store/replica/archive_queue.h"
 
@@ -49,52 +48,53 @@ Detached Reporter::report_periodically() {
   const std::string key = kStoreReportPrefix + replica_.node_id;
   // Of the report in etcd, if that is known.
   std::optional<cluster::Revision> revision;
-  bool has_read_report = false;
+  // The disk's incarnation that has been checked against the report.
+  std::optional<uint64_t> checked_incarnation;
+  const PlacementCache& placement = replica_.placement;
   for (Duration interval = kFirstReportInterval;;
        interval = std::min(2 * interval, kReportInterval)) {
     co_await scheduler.sleep_for(interval);
+    const uint64_t incarnation = replica_.disk.get_incarnation();
+    if (checked_incarnation != incarnation) revision.reset();
     if (!revision) {
       const auto entry = co_await key_value_store.get(key);
-      if (entry) {
+      if (entry && replica_.disk.check_incarnation(incarnation) && replica_.metadata.is_current() &&
+          placement.has_read_etcd() && !placement.is_foreign()) {
         revision = entry->revision;
-        if (!std::exchange(has_read_report, true)) co_await check_last_report(*entry);
+        check_last_report(*entry, !std::exchange(checked_incarnation, incarnation));
       }
     }
     // The generation advances only while the disk syncs, so a failing disk makes the store absent.
     if (replica_.metadata.get_synced_identity().generation() == 0) continue;
     // The metrics and the quarantine need this while etcd is unreachable too.
     const Status status = co_await update_report();
-    const PlacementCache& placement = replica_.placement;
-    if (!status || !revision || !placement.has_read_etcd() || placement.is_foreign() ||
-        replica_.losses.is_disk_abandoned() ||
-        replica_.metadata.get_synced_identity().has_unchecked_version())
+    if (!status || !revision || placement.is_foreign() || replica_.losses.is_disk_abandoned())
       continue;
     // The report makes the map point to this process, so it must not replace an unread one.
     const cluster::Transaction update{.conditions = {{key, *revision}},
                                       .puts = {{key, report_.SerializeAsString()}}};
     const auto result = co_await key_value_store.commit(update);
     revision = result ? std::optional(*result) : std::nullopt;
-    if (result) replica_.environment.etcd_guard.record_own_write(key, *result);
+    if (!result) continue;
+    replica_.environment.etcd_guard.record_own_write(key, *result);
+    replica_.trust.record_reported_version(report_.disk_version());
   }
 }
 
-Future<> Reporter::check_last_report(cluster::KeyValue entry) {
+void Reporter::check_last_report(const cluster::KeyValue& entry, bool is_first_read) {
   pb::StoreReport report;
-  const bool has_report = entry.revision != 0 && report.ParseFromString(entry.value);
-  const bool is_empty = replica_.trust.get_trust() == pb::TRUST_EMPTY;
-  if (has_report) replica_.losses.merge_reported_losses(report.accepted_losses());
-  replica_.trust.observe_reported_version(report.disk_version());
-  // With TRUST_EMPTY, the next reports keep this evidence against older disks.
-  *report_.mutable_disk_version() = report.disk_version();
-  if (has_report && is_empty) {
-    log_warning(
-        "store {} has run before, but its data_dir is empty: it waits for its peers' copies. "
-        "Check the mount (docs/runbooks/store-down.md)",
-        replica_.node_id);
+  if (entry.revision == 0 || !report.ParseFromString(entry.value)) {
+    // A store enters the map only with a report, and acknowledges nothing before.
+    const MapPointer& map = replica_.placement.get_map();
+    report.Clear();
+    report.set_is_disk_version_unknown(map && find_store(*map, replica_.node_id));
+  } else if (report.process_number() == 0) {
+    // The report and the disk of release 0.1.0 have only a generation.
+    report.mutable_disk_version()->set_generation(report.generation());
   }
-  if (replica_.metadata.get_synced_identity().has_unchecked_version())
-    co_await replica_.metadata.persist_records();
-  co_return {};
+  replica_.trust.observe_report(report, replica_.environment.etcd_guard.get_witness());
+  if (is_first_read) replica_.losses.merge_reported_losses(report.accepted_losses());
+  report_.set_is_disk_version_unknown(report.is_disk_version_unknown());
 }
 
 Future<Status> Reporter::update_report() {
@@ -108,8 +108,11 @@ Future<Status> Reporter::update_report() {
   report.set_incarnation(replica_.disk.get_incarnation());
   report.set_process_number(replica_.processes.get_number(replica_.node_id));
   *report.mutable_accepted_losses() = replica_.losses.get_losses();
-  if (const auto version = replica_.trust.get_disk_version())
-    *report.mutable_disk_version() = *version;
+  // Until the disk counts, the report keeps the evidence against older disks.
+  const std::optional<pb::DiskVersion> version = replica_.trust.get_disk_version();
+  *report.mutable_disk_version() = version.value_or(
+      std::max(report_.disk_version(), replica_.trust.get_observed_disk_version(), is_older));
+  if (version) report.clear_is_disk_version_unknown();
   const auto& waiting_counts = synchronizer_.get_waiting_group_counts();
   *report.mutable_waiting_group_counts() = {waiting_counts.begin(), waiting_counts.end()};
   report.set_disk_id(replica_.metadata.get_synced_identity().disk_id());

@@ -14,8 +14,7 @@ class Reporter {
 
  private:
   Detached report_periodically();
-  /// `entry` is the report that etcd had when this process started.
-  Future<> check_last_report(cluster::KeyValue entry);
+  void check_last_report(const cluster::KeyValue& entry, bool is_first_read);
   Future<Status> update_report();
 
   Replica& replica_;

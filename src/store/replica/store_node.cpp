@@ -37,6 +37,10 @@ class ReplicatedStoreNode final : public StoreNode {
   }
 
   [[nodiscard]] bool is_ready() const override { return replica_.trust.is_ready(); }
+  [[nodiscard]] std::string get_loss_id() const override {
+    const bool is_awaited = synchronizer_.get_waiting_group_counts().contains(replica_.node_id);
+    return is_awaited ? replica_.trust.get_loss_id() : "";
+  }
 
   void collect_metrics(Metrics& metrics) const override {
     const auto add_metric = [&](const char* name, const char* help, auto value) {
@@ -58,7 +62,8 @@ class ReplicatedStoreNode final : public StoreNode {
                scrubber_.get_pass_count());
     add_metric("incomplete_takes", "Finished takes that wait for repair, at most 100 per group.",
                report.incomplete_take_count());
-    add_metric("trust", "-2: empty or older disk, 0: recovering, 2: verified.", report.trust());
+    add_metric("trust", "-2: empty, older or unchecked disk, 0: recovering, 2: verified.",
+               report.trust());
     if (const MapPointer& map = replica_.placement.get_map()) {
       const std::map<std::string, uint32_t>& counts = synchronizer_.get_waiting_group_counts();
       for (const StoreIndex index : find_holders(*map, replica_.get_held_groups())) {
@@ -69,11 +74,6 @@ class ReplicatedStoreNode final : public StoreNode {
         metrics.back().labels = {{"awaited_store", node_id}};
       }
     }
-    add_metric("unproven_groups",
-               "Groups verified in the last hour with one empty and one unverified replica.",
-               synchronizer_.count_unproven_groups());
-    add_metric("unchecked", "1 while the store serves and only etcd could reveal an older disk.",
-               is_ready() && replica_.trust.is_disk_unchecked());
     add_metric("quarantined", "1 while a damaged-* directory keeps user erasures incomplete.",
                replica_.disk.get_state().has_quarantined_files);
     add_metric("groups", "Placement groups that write to this store.",

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <memory>
 
 #include "base/metrics.h"
@@ -26,10 +27,15 @@ struct StoreOptions {
   uint64_t reserved_bytes = uint64_t{256} << 20;
   /// The operator declares that whatever the disk lacks at this start is gone for good.
   bool accepts_data_loss = false;
+  /// That declaration counts only with the StoreNode::get_loss_id() of the previous start. Empty
+  /// names the first loss of a store whose report etcd has kept.
+  std::string accepted_loss_id;
   /// The operator wants the takes of a disk that was given up, and will repeat the later erasures.
   bool readmits_disk = false;
   /// The operator declares that no disk which was away during an accepted loss will return.
   bool retires_former_disks = false;
+  /// Runs before the disk records a loss, which no such declaration made until then may cover.
+  std::function<void()> handle_new_loss;
 
   [[nodiscard]] uint64_t get_low_space_bytes() const { return 4 * reserved_bytes; }
 };
@@ -42,6 +48,9 @@ class StoreNode {
   /// True while the disk accepts writes and is not known to lack any, and its acknowledgements
   /// count.
   [[nodiscard]] virtual bool is_ready() const = 0;
+  /// Empty unless the store has read its report in etcd, still counts as empty, and has a group in
+  /// which no two replicas can verify it.
+  [[nodiscard]] virtual std::string get_loss_id() const = 0;
   virtual void collect_metrics(Metrics& metrics) const = 0;
 };
 

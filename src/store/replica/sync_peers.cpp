@@ -12,6 +12,7 @@ void SyncPeers::remove_former_peers() {
     const auto& [node_id, peer] = entry;
     if (peer.is_busy || find_store(*replica_.placement.get_map(), node_id)) return false;
     replica_.peers.set_responsive(peer.address, true);
+    replica_.peers.disk_versions.erase(node_id);
     last_removal_time_ = replica_.environment.scheduler.now();
     return true;
   });

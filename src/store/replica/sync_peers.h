@@ -22,7 +22,6 @@ struct SyncPeer {
   /// The round of Synchronizer::follow_peers() that started the last poll, or 0.
   uint64_t poll_round = 0;
   pb::PollChangesResponse last_poll;
-  pb::DiskVersion disk_version;
   /// When the last answered poll was sent.
   Time answer_time = Time::min();
   /// The peer has been verified from then until answer_time.

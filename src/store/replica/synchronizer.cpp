@@ -71,7 +71,7 @@ Detached Synchronizer::synchronize_peer(SyncPeer& peer, pb::PlacedStore store) {
 Future<Status> Synchronizer::poll_peer(SyncPeer& peer, std::string node_id) {
   pb::PollChangesRequest request;
   request.set_incarnation(peer.last_poll.incarnation());
-  *request.mutable_disk_version() = peer.disk_version;
+  *request.mutable_disk_version() = replica_.peers.disk_versions[node_id];
   for (const std::string& id : {replica_.node_id, node_id})
     (*request.mutable_process_numbers())[id] = replica_.processes.get_number(id);
   *request.mutable_accepted_losses() = replica_.losses.get_losses();
@@ -89,7 +89,8 @@ Future<Status> Synchronizer::poll_peer(SyncPeer& peer, std::string node_id) {
                                : replica_.environment.scheduler.now() -
                                      std::chrono::milliseconds(response->verified_duration_ms());
   peer.answer_time = request_time;
-  if (response->has_disk_version()) peer.disk_version = response->disk_version();
+  if (response->has_disk_version())
+    replica_.peers.disk_versions[node_id] = response->disk_version();
   replica_.trust.merge_process_numbers(response->process_numbers());
   PlacementCache& placement = replica_.placement;
   if (response->map_version() > placement.get_version()) co_await placement.fetch_map(peer.address);

@@ -18,7 +18,6 @@ class Synchronizer {
   [[nodiscard]] const std::map<std::string, uint32_t>& get_waiting_group_counts() const {
     return waiting_groups_.counts;
   }
-  [[nodiscard]] size_t count_unproven_groups() const { return verifier_.count_unproven_groups(); }
   [[nodiscard]] uint64_t get_compared_state_count() const { return compared_state_count_; }
 
  private:

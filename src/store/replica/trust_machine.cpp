@@ -1,6 +1,7 @@
 #include "store/replica/trust_machine.h"
 
 #include "base/log.h"
+#include "protocol/instance_hash.h"
 
 namespace cuckoo::store {
 namespace {
@@ -23,9 +24,9 @@ TrustMachine::TrustMachine(Environment environment, std::string node_id, Replica
       processes_(processes),
       losses_(losses),
       rooms_(rooms),
-      accepts_data_loss_(options.accepts_data_loss),
       readmits_disk_(options.readmits_disk),
-      retires_former_disks_(options.retires_former_disks) {
+      retires_former_disks_(options.retires_former_disks && !options.accepts_data_loss) {
+  if (options.accepts_data_loss) pending_loss_id_ = options.accepted_loss_id;
   maintain_metadata();
 }
 
@@ -34,15 +35,6 @@ bool TrustMachine::is_ready() const {
       !disk_.check_writable())
     return false;
   return trust_.get_trust() == pb::TRUST_VERIFIED || filter_unknown_fences(current_groups_).none();
-}
-
-bool TrustMachine::is_disk_unchecked() const {
-  return !metadata_.is_current() || metadata_.get_identity().has_unchecked_version() ||
-         is_rolled_back();
-}
-
-bool TrustMachine::is_rolled_back() const {
-  return metadata_.is_current() && metadata_.get_identity().is_rolled_back();
 }
 
 bool TrustMachine::has_joined_map() const {
@@ -95,13 +87,15 @@ void TrustMachine::mark_verified() {
   trust_.mark_verified();
   verification_time_ = scheduler_.now();
   metadata_.get_identity().clear_is_empty();
-  metadata_.get_identity().clear_is_rolled_back();
+  metadata_.get_identity().clear_unchecked_version();
   metadata_.get_identity().clear_initial_incarnations();
   claim_disk();
 }
 
 void TrustMachine::observe_poll(const std::string& node_id,
                                 const pb::PollChangesResponse& response) {
+  const auto version = response.peer_disk_versions().find(node_id_);
+  if (version != response.peer_disk_versions().end()) observe_disk_version(version->second);
   losses_.merge_losses(response.accepted_losses());
   losses_.record_peer_answer(node_id, response.trust());
   claim_disk();
@@ -116,13 +110,9 @@ void TrustMachine::claim_disk() {
   identity.mutable_verified_version()->set_process_number(processes_.get_number(node_id_));
 }
 
-void TrustMachine::reset_trust(pb::Trust trust) {
-  trust_ = TrustState(trust);
-  metadata_.get_identity().set_is_empty(trust == pb::TRUST_EMPTY);
-}
-
 std::optional<pb::DiskVersion> TrustMachine::get_disk_version() {
-  if (get_trust() == pb::TRUST_EMPTY) return std::nullopt;
+  if (get_trust() == pb::TRUST_EMPTY || metadata_.get_synced_identity().has_unchecked_version())
+    return std::nullopt;
   pb::DiskVersion version = make_disk_version(metadata_.get_synced_identity(), node_id_);
   version.set_incarnation(disk_.peek_incarnation());
   return version;
@@ -133,50 +123,90 @@ void TrustMachine::observe_disk_version(const pb::DiskVersion& version) {
       !is_older(observed_disk_version_, version))
     return;
   observed_disk_version_ = version;
-  check_for_rollback();
+  check_disk();
 }
 
-void TrustMachine::check_for_rollback() {
-  if (!metadata_.is_current() || accepts_data_loss_ || trust_.get_trust() != pb::TRUST_RECOVERING ||
-      (metadata_.get_identity().node_id() == node_id_ &&
-       !is_older(initial_disk_version_, observed_disk_version_)))
-    return;
-  mark_disk_older();
+void TrustMachine::observe_report(const pb::StoreReport& report, const pb::EtcdWitness& etcd) {
+  const bool is_first_report = !std::exchange(etcd_incarnation_id_, etcd.incarnation_id());
+  record_reported_version(report.disk_version());
+  observe_disk_version(report.disk_version());
+  if (!report.is_disk_version_unknown()) witness_ = std::max(witness_, Witness::kReport);
+  if (pending_loss_id_) resolve_pending_loss(report, etcd);
+  check_disk();
+  if (!is_first_report || get_loss_id().empty()) return;
+  log_wait(metadata_.get_identity().is_empty()
+               ? "its data_dir is empty or older than before. Check the mount"
+               : "etcd has lost its report, so its disk may be an older copy");
 }
 
-void TrustMachine::observe_reported_version(const pb::DiskVersion& version) {
-  disk_.observe_reset();
-  reported_version_ = version;
-  compare_reported_version();
-  observe_disk_version(version);
-}
-
-void TrustMachine::compare_reported_version() {
-  if (!reported_version_ || !metadata_.is_current()) return;
-  pb::DiskIdentity& identity = metadata_.get_identity();
-  if (!identity.has_unchecked_version()) return;
-  const bool is_disk_older = is_older(identity.unchecked_version(), *reported_version_);
-  identity.clear_unchecked_version();
-  if (reported_version_->generation() == 0) {
+void TrustMachine::resolve_pending_loss(const pb::StoreReport& report,
+                                        const pb::EtcdWitness& etcd) {
+  const std::string loss_id = *std::exchange(pending_loss_id_, std::nullopt);
+  const auto is_own_loss = [&](const auto& loss) { return loss.second.node_id() == node_id_; };
+  const bool is_first_loss =
+      !report.is_disk_version_unknown() &&
+      std::none_of(report.accepted_losses().begin(), report.accepted_losses().end(), is_own_loss);
+  if (loss_id.empty() ? !is_first_loss : loss_id != make_loss_id()) {
     log_warning(
-        "etcd has no earlier report of store {}, so a rollback of all three disks of a placement "
-        "group cannot be detected (docs/limits.md)",
+        "store {} ignores accept-data-loss, which may be left over or restored: the file does not "
+        "have the id of the present loss (docs/runbooks/store-down.md)",
         node_id_);
+    return load_losses();
   }
-  if (!is_disk_older) return;
-  identity.set_is_rolled_back(true);
-  if (trust_.get_trust() != pb::TRUST_EMPTY) mark_disk_older();
+  log_warning("store {} accepts the loss of what its disk lacks", node_id_);
+  losses_.accept_loss(random_(), node_id_, etcd);
+  metadata_.get_identity().set_node_id(node_id_);
+  load_losses();
+  witness_ = Witness::kOperator;
+  mark_recovering();
+  ProcessNumbers reported_numbers;
+  reported_numbers[node_id_] = observed_disk_version_.process_number();
+  merge_process_numbers(reported_numbers);
 }
 
-void TrustMachine::mark_disk_checked() {
-  if (metadata_.is_current()) metadata_.get_identity().clear_unchecked_version();
+// It changes with each recovery of etcd, and whenever a process of this store has counted.
+std::string TrustMachine::make_loss_id() const {
+  const std::string subject = fmt::format("{}/{}", node_id_, reported_process_number_);
+  return fmt::format("{:016x}", protocol::hash_instance(subject, *etcd_incarnation_id_));
 }
 
-void TrustMachine::mark_disk_older() {
-  log_warning("store {} has lost synced writes: its disk is another one or older", node_id_);
-  metadata_.get_identity().clear_initial_incarnations();
-  reset_trust(pb::TRUST_EMPTY);
+std::string TrustMachine::get_loss_id() const {
+  // The next report would change the id if a peer has seen a later process.
+  const bool is_waiting = etcd_incarnation_id_ && trust_.get_trust() == pb::TRUST_EMPTY &&
+                          held_groups_.any() &&
+                          observed_disk_version_.process_number() <= reported_process_number_;
+  return is_waiting ? make_loss_id() : "";
+}
+
+void TrustMachine::log_wait(std::string_view cause) const {
+  log_warning(
+      "store {} does not count: {}. It waits for two verified replicas of each placement group, "
+      "or for an accepted loss (docs/runbooks/store-down.md)",
+      node_id_, cause);
+}
+
+void TrustMachine::check_disk() {
+  if (!metadata_.is_current() || pending_loss_id_ || witness_ == Witness::kOperator ||
+      trust_.get_trust() == pb::TRUST_VERIFIED || metadata_.get_identity().is_empty())
+    return;
+  pb::DiskIdentity& identity = metadata_.get_identity();
+  if (identity.node_id() == node_id_ &&
+      !is_older(unchecked_disk_version_, observed_disk_version_)) {
+    if (witness_ == Witness::kReport && trust_.get_trust() == pb::TRUST_EMPTY) mark_recovering();
+    return;
+  }
+  log_wait("it has lost synced writes, and its disk is another one or older");
+  identity.clear_initial_incarnations();
+  identity.set_is_empty(true);
+  trust_ = TrustState();
   apply_map();
+}
+
+void TrustMachine::mark_recovering() {
+  trust_.mark_recovering();
+  metadata_.get_identity().clear_is_empty();
+  metadata_.get_identity().clear_unchecked_version();
+  metadata_.persist_records();
 }
 
 void TrustMachine::merge_process_numbers(const ProcessNumbers& numbers) {
@@ -201,14 +231,15 @@ void TrustMachine::handle_disk_reset() {
 }
 
 void TrustMachine::start_incarnation() {
-  if (trust_.get_trust() != pb::TRUST_EMPTY) {
+  const pb::DiskIdentity& synced = metadata_.get_synced_identity();
+  if (trust_.get_trust() != pb::TRUST_EMPTY && !synced.has_unchecked_version()) {
     observed_disk_version_ =
-        std::max(observed_disk_version_,
-                 make_disk_version(metadata_.get_synced_identity(), node_id_), is_older);
+        std::max(observed_disk_version_, make_disk_version(synced, node_id_), is_older);
   }
   disk_.start_incarnation();
   trust_ = TrustState();
-  if (metadata_.is_current()) accepts_data_loss_ = readmits_disk_ = retires_former_disks_ = false;
+  witness_ = Witness::kNone;
+  etcd_incarnation_id_.reset();
   metadata_.invalidate_identity();
   apply_map();
   load_metadata();
@@ -224,11 +255,11 @@ void TrustMachine::apply_map() {
   const std::optional<StoreIndex> own_index = find_store(map, node_id_);
   const uint64_t first_incarnation = own_index ? map.stores(*own_index).first_incarnation() : 0;
   if (has_joined_map()) mark_verified();
-  if (own_index && metadata_.is_current() && trust_.get_trust() == pb::TRUST_EMPTY &&
+  if (own_index && metadata_.is_current() && metadata_.get_identity().is_empty() &&
       std::ranges::count(metadata_.get_identity().initial_incarnations(), first_incarnation) != 0) {
     // The store joined the map with this disk, and restarted before it recorded that.
-    reset_trust(pb::TRUST_RECOVERING);
-    check_for_rollback();
+    metadata_.get_identity().clear_is_empty();
+    check_disk();
   }
   const GroupSet previous_groups = held_groups_;
   for (uint32_t group_index = 0; group_index < kGroupCount; ++group_index) {
@@ -266,11 +297,20 @@ Detached TrustMachine::maintain_metadata() {
   }
 }
 
+void TrustMachine::load_losses() {
+  if (std::exchange(retires_former_disks_, false)) losses_.retire_losses();
+  if (std::exchange(readmits_disk_, false)) {
+    log_warning("store {} readmits its disk: repeat the erasures since the loss", node_id_);
+    metadata_.get_identity().set_adopts_losses(true);
+  }
+  losses_.load_identity();
+}
+
 Future<Status> TrustMachine::load_metadata() {
   const Result<DiskMetadata::Records> records = co_await metadata_.read_records();
   if (!records) co_return records.error();
   if (metadata_.is_current()) co_return Status();
-  metadata_.load_cluster(*records, accepts_data_loss_);
+  metadata_.load_cluster(*records, has_pending_loss());
   const bool has_identity = records->identity.has_value();
   pb::DiskIdentity identity = records->identity.value_or(pb::DiskIdentity());
   if (!has_identity) {
@@ -283,34 +323,19 @@ Future<Status> TrustMachine::load_metadata() {
   auto& incarnations = *identity.mutable_initial_incarnations();
   if (incarnations.size() == kMaxInitialIncarnations) incarnations.erase(incarnations.begin());
   if (!has_identity || !incarnations.empty()) incarnations.Add(disk_.peek_incarnation());
-  if (!has_identity || accepts_data_loss_ || readmits_disk_) identity.set_adopts_losses(true);
-  initial_disk_version_ = make_disk_version(identity, node_id_);
-  if (identity.verified_version().process_number() == initial_disk_version_.process_number())
-    *identity.mutable_verified_version() = initial_disk_version_;
-  if (accepts_data_loss_) {
-    identity.clear_unchecked_version();
-    identity.clear_is_rolled_back();
-  } else if (!identity.is_empty() && !identity.has_unchecked_version()) {
-    *identity.mutable_unchecked_version() = initial_disk_version_;
-  }
+  if (!has_identity) identity.set_adopts_losses(true);
+  const pb::DiskVersion version = make_disk_version(identity, node_id_);
+  if (identity.verified_version().process_number() == version.process_number())
+    *identity.mutable_verified_version() = version;
+  if (!identity.has_unchecked_version()) *identity.mutable_unchecked_version() = version;
+  unchecked_disk_version_ = identity.unchecked_version();
   processes_.merge_numbers(identity.process_numbers());
   processes_.renew_own_number();
   metadata_.set_identity(std::move(identity));
-  if (accepts_data_loss_) {
-    log_warning("store {} accepts the loss of what its disk lacks", node_id_);
-    losses_.accept_loss(random_(), node_id_);
-    metadata_.get_identity().set_node_id(node_id_);
-  }
+  losses_.record_initial_version();
   if (is_from_earlier_release) losses_.assume_unrecorded_loss();
-  // The file can be left over, or from a backup, and so cannot be about the loss of this start.
-  if (retires_former_disks_ && !accepts_data_loss_) losses_.retire_losses();
-  if (readmits_disk_)
-    log_warning("store {} readmits its disk: repeat the erasures since the loss", node_id_);
-  losses_.load_identity();
-  reset_trust(metadata_.get_identity().is_empty() && !accepts_data_loss_ ? pb::TRUST_EMPTY
-                                                                         : pb::TRUST_RECOVERING);
-  compare_reported_version();
-  check_for_rollback();
+  if (!pending_loss_id_) load_losses();
+  check_disk();
   if (disk_.get_state().has_lost_writes)
     log_warning("store {} has dropped the end of its index log, which is incomplete", node_id_);
   apply_map();

@@ -8,8 +8,9 @@
 namespace cuckoo::store {
 
 /// Decides in which placement groups this store counts. Restarts, resets of the disk, older disks,
-/// replaced processes and moves lower its trust, and only the GroupVerifier raises it.
-/// See "Trust and quorums" in docs/take-store.md.
+/// replaced processes and moves lower its trust. Its report in etcd or an accepted loss raises it
+/// to TRUST_RECOVERING, and the GroupVerifier to TRUST_VERIFIED. See "Trust and quorums" in
+/// docs/take-store.md.
 class TrustMachine {
  public:
   TrustMachine(Environment environment, std::string node_id, ReplicaDisk& disk,
@@ -22,11 +23,13 @@ class TrustMachine {
   /// Lowers TRUST_RECOVERING to TRUST_EMPTY if the disk is older than `version`, which another node
   /// has seen. A second disk that has lost writes then stops the group instead of losing them.
   void observe_disk_version(const pb::DiskVersion& version);
-  /// The same for the store's last report in etcd, which has a zero `version` if there is none. It
-  /// also lowers TRUST_VERIFIED, unless mark_disk_checked() came first.
-  void observe_reported_version(const pb::DiskVersion& version);
-  /// Records that peers with checked disks have verified this store in every group.
-  void mark_disk_checked();
+  /// Checks the disk, and an accept-data-loss file, against the store's report, which etcd has
+  /// returned in this incarnation. Requires DiskMetadata::is_current().
+  void observe_report(const pb::StoreReport& report, const pb::EtcdWitness& etcd);
+  /// Call it when etcd has committed a report with `version`.
+  void record_reported_version(const pb::DiskVersion& version) {
+    reported_process_number_ = version.process_number();
+  }
   /// Starts writing them to the disk. Starts a new incarnation if they show that another process
   /// has replaced this one.
   void merge_process_numbers(const ProcessNumbers& numbers);
@@ -38,10 +41,10 @@ class TrustMachine {
   void mark_verified();
 
   [[nodiscard]] bool is_ready() const;
-  /// True while the store's report in etcd may still reveal a rollback, or if is_rolled_back().
-  [[nodiscard]] bool is_disk_unchecked() const;
-  /// True from a report that was newer than the disk until the store is verified again.
-  [[nodiscard]] bool is_rolled_back() const;
+  /// True until observe_report() has decided whether an accept-data-loss file applies.
+  [[nodiscard]] bool has_pending_loss() const { return pending_loss_id_.has_value(); }
+  /// Empty unless the store has read its report, holds a group, and counts as empty.
+  [[nodiscard]] std::string get_loss_id() const;
   const TrustState& get_state();
   pb::Trust get_trust() { return get_state().get_trust(); }
   pb::Trust get_group_trust(uint32_t group_index, Comparison comparison) {
@@ -51,6 +54,10 @@ class TrustMachine {
   [[nodiscard]] Time get_verification_time() const { return verification_time_; }
   /// Returns what this disk has synced, or nothing with TRUST_EMPTY.
   std::optional<pb::DiskVersion> get_disk_version();
+  /// The newest that is known of an earlier incarnation.
+  [[nodiscard]] const pb::DiskVersion& get_observed_disk_version() const {
+    return observed_disk_version_;
+  }
 
   /// The groups that write to this store.
   [[nodiscard]] const GroupSet& get_current_groups() const { return current_groups_; }
@@ -69,11 +76,14 @@ class TrustMachine {
   Detached maintain_metadata();
   Future<Status> load_metadata();
   void start_incarnation();
-  /// Forgets every comparison. `trust` is not TRUST_VERIFIED.
-  void reset_trust(pb::Trust trust);
-  void check_for_rollback();
-  void compare_reported_version();
-  void mark_disk_older();
+  /// Applies the operator's files other than accept-data-loss, and checks the disk's losses.
+  void load_losses();
+  void resolve_pending_loss(const pb::StoreReport& report, const pb::EtcdWitness& etcd);
+  /// Chooses between TRUST_EMPTY and TRUST_RECOVERING from all that has been observed.
+  void check_disk();
+  void mark_recovering();
+  [[nodiscard]] std::string make_loss_id() const;
+  void log_wait(std::string_view cause) const;
   /// Once the peers' losses are known, records this store as the user of a disk that has counted.
   void claim_disk();
   /// True if the store entered the placement map in this incarnation.
@@ -89,16 +99,22 @@ class TrustMachine {
   ProcessRegistry& processes_;
   LossRegistry& losses_;
   RoomRegistry& rooms_;
-  bool accepts_data_loss_;
+  /// The content of accept-data-loss, until it is resolved.
+  std::optional<std::string> pending_loss_id_;
   bool readmits_disk_;
   bool retires_former_disks_;
 
   TrustState trust_;
   Time verification_time_;
-  /// The disk's when this incarnation read it, and the newest that is known of an earlier one.
-  pb::DiskVersion initial_disk_version_;
+  /// DiskIdentity.unchecked_version at the start of this incarnation.
+  pb::DiskVersion unchecked_disk_version_;
   pb::DiskVersion observed_disk_version_;
-  std::optional<pb::DiskVersion> reported_version_;
+  /// What can vouch for the disk in this incarnation.
+  enum class Witness { kNone, kReport, kOperator } witness_ = Witness::kNone;
+  /// Of the etcd that has returned the report in this incarnation.
+  std::optional<uint64_t> etcd_incarnation_id_;
+  /// Of the disk version in that report, or in a later one of this store.
+  uint64_t reported_process_number_ = 0;
   bool has_seen_move_ = false;
   GroupSet current_groups_;
   GroupSet held_groups_;

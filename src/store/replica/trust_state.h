@@ -12,12 +12,10 @@ enum class Comparison {
   kBlobs,   ///< Also the blobs that no manifest lists, which seals and moves need.
 };
 
-/// How far one incarnation of a store counts in each placement group. It starts as TRUST_EMPTY or
-/// TRUST_RECOVERING, and only a comparison with a quorum makes it TRUST_VERIFIED.
+/// How far one incarnation of a store counts in each placement group. It starts as TRUST_EMPTY. Its
+/// report in etcd can make it TRUST_RECOVERING, and only a comparison with a quorum TRUST_VERIFIED.
 class TrustState {
  public:
-  explicit TrustState(pb::Trust trust = pb::TRUST_EMPTY) : trust_(trust) {}
-
   /// The trust in every group but those of get_verified_groups().
   [[nodiscard]] pb::Trust get_trust() const { return trust_; }
   [[nodiscard]] pb::Trust get_group_trust(uint32_t group_index, Comparison comparison) const {
@@ -43,6 +41,7 @@ class TrustState {
     verified_groups_[static_cast<size_t>(comparison)].set(group_index);
     has_counted_ = true;
   }
+  void mark_recovering() { trust_ = pb::TRUST_RECOVERING; }
   void mark_verified() {
     trust_ = pb::TRUST_VERIFIED;
     verified_groups_ = {};
@@ -50,7 +49,7 @@ class TrustState {
   }
 
  private:
-  pb::Trust trust_;
+  pb::Trust trust_ = pb::TRUST_EMPTY;
   bool has_counted_ = false;
   /// These two are indexed by Comparison.
   std::array<GroupSet, 2> verified_groups_;

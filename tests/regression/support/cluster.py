@@ -144,6 +144,21 @@ class Cluster:
         self.stop_node(node_id, signal_number)
         self.start_node(node_id)
 
+    def accept_loss(self, node_id):
+        """Follows docs/runbooks/store-down.md, and returns True, if the store has a loss id."""
+        data_directory = self.get_data_directory(node_id)
+        try:
+            (data_directory / "loss-id").rename(data_directory / "accept-data-loss")
+        except FileNotFoundError:
+            return False
+        self.restart_node(node_id)
+        return True
+
+    def accept_losses(self, node_ids):
+        """Waits until each of the stores has a loss id, and accepts that loss."""
+        for node_id in node_ids:
+            wait_until(lambda: self.accept_loss(node_id), f"the loss id of {node_id}")
+
     def pause_node(self, node_id):
         self.nodes[node_id].send_signal(signal.SIGSTOP)
 
