@@ -201,7 +201,12 @@ TEST_F(SaveFenceTest, PartitionThatBeginsDuringTheCommitSavesNoMutedFrame) {
   cluster.run_for(70ms);
   ASSERT_FALSE(mute.is_ready());
   add_partition(standbys, false, 3);
-  expect_capture_end(stores.wait_for(mute));
+  // It commits, but no store can record that.
+  ASSERT_TRUE(stores.wait_for(mute).has_error(ErrorCode::kUnknownOutcome));
+  const pb::RoomRecord record = cluster.read_record(kRoom);
+  const auto event = std::ranges::find_if(record.recent_events(), &pb::RoomEvent::is_fenced);
+  ASSERT_NE(event, record.recent_events().end());
+  expect_capture_end(*event);
 }
 
 TEST_F(SaveFenceTest, SingerWhoReachesBothSidesAndIgnoresTheMuteIsNotSaved) {
@@ -441,6 +446,30 @@ TEST_P(RestoredRecordTest, CutOffPrimaryLiftsNoFenceOfAMuteThatTheBackupLacks) {
   // Uploads are checked against this window.
   EXPECT_EQ(manifest->description().participants(0).windows(0).end_tick(),
             mute->tick() + kMuteDelayTicks);
+}
+
+TEST_F(SaveFenceTest, CutOffPrimaryLiftsNoConfirmedFenceOnABackupThatNoStoreCanDetect) {
+  const std::string primary_id = get_mixer_id(0);
+  const HostSet other_hosts = {get_mixer_id(1), get_mixer_id(2), "backend", "client"};
+  add_cut({"store-0", "store-1", "store-2"}, etcd_hosts);
+  add_partition({primary_id});
+  cluster.run_for(100ms);
+  const auto backup = cluster.simulation.etcd.get_key_space();
+  cluster.run_for(3s);
+  const Result<pb::RoomEvent> mute = cluster.apply_command(kRoom, make_mute());
+  ASSERT_TRUE(mute);
+  cluster.simulation.etcd.kill_all_members();
+  // Outlasts the calls that the partitions hold.
+  cluster.run_for(11s);
+  cluster.simulation.etcd.get_key_space() = backup;
+  heal_partitions();
+  add_partition({primary_id}, true);
+  add_cut(other_hosts, etcd_hosts);
+  cluster.simulation.etcd.restart_all_members();
+  cluster.run_for(20s);
+  EXPECT_EQ(count_stored_frames(*ana, mute->tick() + kMuteDelayTicks), 0);
+  EXPECT_NE(stores.stores[0].node->key_value_store.get_refusal_reason().find("lacks a command"),
+            std::string::npos);
 }
 
 TEST_P(RestoredRecordTest, CutOffPrimaryCommitsNoCommandOnABackup) {

@@ -1,6 +1,10 @@
 #include "mixer/failover/fence_keeper.h"
 
+#include <fmt/core.h>
+
+#include "cluster/keys.h"
 #include "mixer/commands/command_rules.h"
+#include "store/client/take_state.h"
 
 namespace cuckoo::mixer {
 namespace {
@@ -10,6 +14,14 @@ constexpr int kMaxFenceAttempts = 4;
 
 bool is_new_event(const Result<pb::RoomEvent>& decision) {
   return decision && decision->sequence() == 0;
+}
+
+/// Also true for the repetition of a command, which needs no fence of its own.
+bool ends_capture(const pb::RoomEvent& event) {
+  const pb::Command& command = event.command();
+  return event.is_fenced() || command.kind() == pb::COMMAND_REMOVE ||
+         command.kind() == pb::COMMAND_LEAVE ||
+         (command.kind() == pb::COMMAND_SET_MUTED && command.flag());
 }
 
 }  // namespace
@@ -41,6 +53,14 @@ Future<Result<pb::RoomEvent>> FenceKeeper::propose_event(Request request) {
     if (keeper.expired()) co_return event;
     for (const TakeFence& fence : std::exchange(attempt->fences, {}))
       pending_fences_.erase(pending_fences_.find(fence));
+    if (event && ends_capture(*event)) {
+      Future<Status> confirmation = confirm_fences(event->command().user_id());
+      const Status status = co_await confirmation;
+      if (status) co_return event;
+      co_return Error{
+          ErrorCode::kUnknownOutcome,
+          "two of the room's stores must record the command: " + status.error().message};
+    }
     if (!std::exchange(attempt->lacks_fences, false) || !event.has_error(ErrorCode::kUnavailable) ||
         attempt_count == kMaxFenceAttempts)
       co_return event;
@@ -66,18 +86,70 @@ Future<> FenceKeeper::write_fences(std::shared_ptr<Attempt> attempt, bool may_la
   attempt->status = {};
   pending_fences_.insert(fences.begin(), fences.end());
   std::vector<Future<Status>> writes;
-  for (const TakeFence& fence : fences) {
-    pb::CaptureFence message;
-    message.set_member_id(fence.member_id);
-    message.set_number(fence.number);
-    writes.push_back(
-        context_.take_writer.write_fence({record.state().room_id(), fence.take_number}, message));
-  }
+  // Only a committed seal makes a fence final.
+  for (const TakeFence& fence : fences)
+    writes.push_back(write_fence(fence, fence.number == store::kFinalFenceNumber));
   for (Future<Status>& write : writes) {
     const Status status = co_await write;
     if (!status) attempt->status = status;
   }
   co_return Unit();
+}
+
+Future<Status> FenceKeeper::write_fence(TakeFence fence, bool is_committed) {
+  const std::weak_ptr<FenceKeeper> keeper = weak_from_this();
+  pb::CaptureFence message;
+  message.set_member_id(fence.member_id);
+  message.set_number(fence.number);
+  if (is_committed) message.set_committed_number(fence.number);
+  Future<Status> write = context_.take_writer.write_fence(
+      {log_.get_record().state().room_id(), fence.take_number}, message);
+  const Status status = co_await write;
+  if (keeper.expired()) co_return status;
+  if (status.has_error(ErrorCode::kPermissionDenied)) check_stored_record(fence);
+  if (status && is_committed) {
+    uint32_t& number = confirmed_numbers_[{fence.take_number, fence.member_id}];
+    number = std::max(number, fence.number);
+  }
+  co_return status;
+}
+
+Future<Status> FenceKeeper::confirm_fences(std::string user_id) {
+  const pb::RoomRecord& record = log_.get_record();
+  std::erase_if(confirmed_numbers_, [&](const auto& entry) {
+    return find_admitted_participant(record, entry.first.first, entry.first.second) == nullptr;
+  });
+  std::vector<Future<Status>> writes;
+  for (const pb::TakeDescription& take : record.open_takes()) {
+    for (const pb::Participant& participant : take.participants()) {
+      const TakeFence fence{take.number(), participant.member_id(), participant.fence_number()};
+      if (!take.is_sealing() && participant.user_id() == user_id &&
+          fence.number > confirmed_numbers_[{fence.take_number, fence.member_id}])
+        writes.push_back(write_fence(fence, true));
+    }
+  }
+  Status outcome;
+  for (Future<Status>& write : writes) {
+    const Status status = co_await write;
+    if (!status) outcome = status;
+  }
+  co_return outcome;
+}
+
+Detached FenceKeeper::check_stored_record(TakeFence fence) {
+  const Environment environment = context_.environment;
+  const RoomId room_id = log_.get_record().state().room_id();
+  // A mixer that has been replaced learns of that from this read.
+  if (log_.is_primary() && log_.is_idle()) log_.reclaim_record();
+  const auto entry = co_await environment.key_value_store.get(cluster::get_room_key(room_id));
+  pb::RoomRecord record;
+  if (!entry || !record.ParseFromString(entry->value)) co_return;
+  const pb::Participant* participant =
+      find_admitted_participant(record, fence.take_number, fence.member_id);
+  if (participant == nullptr || participant->fence_number() >= fence.number) co_return;
+  environment.etcd_guard.require_recovery(
+      fmt::format("etcd is a backup: room {} lacks a command that a store has recorded",
+                  format_room_id(room_id)));
 }
 
 Result<pb::RoomEvent> FenceKeeper::decide_event(Attempt& attempt, const pb::RoomRecord& record) {
@@ -118,9 +190,17 @@ Detached FenceKeeper::lift_fence(TakeFence fence) {
   co_await context_.environment.scheduler.sleep_for({});
   if (keeper.expired()) co_return;
   // A backup of etcd can lack the event that uses the fence, and still have this mixer's record.
-  const Status status =
-      co_await context_.take_writer.confirm_etcd(log_.get_record().state().room_id());
+  Status status = co_await context_.take_writer.confirm_etcd(log_.get_record().state().room_id());
   if (keeper.expired()) co_return;
+  // The stores refuse the record's next number if such an event has been confirmed.
+  const pb::Participant* admitted =
+      find_admitted_participant(log_.get_record(), fence.take_number, fence.member_id);
+  if (status && admitted != nullptr && admitted->fence_number() < fence.number) {
+    Future<Status> write =
+        write_fence({fence.take_number, fence.member_id, admitted->fence_number() + 1}, false);
+    status = co_await write;
+    if (keeper.expired()) co_return;
+  }
   if (!status || pending_fences_.contains(fence)) {
     is_lifting_ = false;
     co_return;

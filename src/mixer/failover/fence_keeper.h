@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <set>
 
 #include "mixer/commands/capture_fences.h"
@@ -25,7 +26,8 @@ class FenceKeeper : public std::enable_shared_from_this<FenceKeeper> {
   /// `log` must outlive this object.
   FenceKeeper(MixerContext& context, RoomLog& log) : context_(context), log_(log) {}
 
-  /// Fails with kUnavailable, and appends nothing, if a fence cannot be written.
+  /// Fails with kUnavailable, and appends nothing, if a fence cannot be written. Fails with
+  /// kUnknownOutcome if the stores cannot record that the event has used its fences.
   Future<Result<pb::RoomEvent>> propose_event(Request request);
 
   /// As in store::CaptureAuthority.
@@ -40,12 +42,20 @@ class FenceKeeper : public std::enable_shared_from_this<FenceKeeper> {
   /// Writes the fences that the request needs if it follows the announced record.
   Future<> write_fences(std::shared_ptr<Attempt> attempt, bool may_lack_etcd);
   static Result<pb::RoomEvent> decide_event(Attempt& attempt, const pb::RoomRecord& record);
+  /// Has two stores record the fence numbers of `user_id` as committed, which a backup of etcd then
+  /// cannot undo.
+  Future<Status> confirm_fences(std::string user_id);
+  Future<Status> write_fence(TakeFence fence, bool is_committed);
+  /// Call it if a store has `fence` as committed, although the log's record lacks it.
+  Detached check_stored_record(TakeFence fence);
   Detached lift_fence(TakeFence fence);
 
   MixerContext& context_;
   RoomLog& log_;
   /// Those of the requests in progress, which are not to be lifted.
   std::multiset<TakeFence> pending_fences_;
+  /// By take number and member id, the highest number that confirm_fences() has written.
+  std::map<std::pair<uint32_t, MemberId>, uint32_t> confirmed_numbers_;
   bool is_lifting_ = false;
 };
 

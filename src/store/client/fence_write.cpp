@@ -12,6 +12,7 @@ constexpr Duration kFenceWriteTimeout = 1500ms;
 struct FenceWrite {
   void add_response(StoreIndex index, Result<pb::WriteResponse> response) {
     --pending_count;
+    if (response.has_error(ErrorCode::kPermissionDenied)) promise.resolve(response.error());
     if (response) {
       answers.emplace_back(index, std::move(*response));
     } else {

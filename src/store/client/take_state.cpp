@@ -223,9 +223,13 @@ uint32_t get_fence_number(const CaptureFences& fences, MemberId member_id) {
 
 void merge_capture_fences(const CaptureFences& source, CaptureFences& target) {
   for (const pb::CaptureFence& fence : source) {
-    if (fence.number() <= get_fence_number(target, fence.member_id())) continue;
-    remove_member(target, fence.member_id());
-    *target.Add() = fence;
+    const auto known = std::ranges::find(target, fence.member_id(), &pb::CaptureFence::member_id);
+    if (known != target.end()) {
+      known->set_number(std::max(known->number(), fence.number()));
+      known->set_committed_number(std::max(known->committed_number(), fence.committed_number()));
+    } else if (fence.number() != 0) {
+      *target.Add() = fence;
+    }
   }
   std::ranges::sort(target, {}, &pb::CaptureFence::member_id);
 }

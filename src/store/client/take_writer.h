@@ -47,7 +47,8 @@ class TakeWriter : public FrameSink {
 
   /// Succeeds once two of the take's replicas have synced `fence`. From then on, no writer saves a
   /// newly appended frame of that member with a lower claim, unless its CaptureAuthority allows it.
-  /// After a failure, the fence may take effect or not.
+  /// After a failure, the fence may take effect or not. Fails with kPermissionDenied if `fence`
+  /// is not committed, and a replica has its number or a higher one as committed.
   virtual Future<Status> write_fence(TakeId take_id, pb::CaptureFence fence) = 0;
 
   /// Succeeds if etcd has all that two of the room's replicas have seen of it, and so is no backup.

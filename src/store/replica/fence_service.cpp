@@ -11,10 +11,21 @@ Future<Result<pb::WriteResponse>> FenceService::write_fence(pb::WriteCaptureFenc
   const TakeId take_id = to_take_id(request.take());
   auto state = make_take_message<pb::TakeState>(take_id);
   *state.add_capture_fences() = request.fence();
-  const auto merge_state = [&](DiskTransaction& transaction) { apply_state(transaction, state); };
+  bool is_number_used = false;
+  const auto merge_state = [&](DiskTransaction& transaction) {
+    const pb::TakeState merged = apply_state(transaction, state);
+    const pb::CaptureFence& fence = request.fence();
+    const auto stored =
+        std::ranges::find(merged.capture_fences(), fence.member_id(), &pb::CaptureFence::member_id);
+    is_number_used = stored != merged.capture_fences().end() &&
+                     fence.committed_number() < fence.number() &&
+                     fence.number() <= stored->committed_number();
+  };
   Status status = replica_.check_epoch(take_id.room_id, request.group_epoch());
   if (status) status = co_await replica_.run_write(merge_state);
   if (status) status = replica_.check_epoch(take_id.room_id, request.group_epoch());
+  if (status && is_number_used)
+    co_return Error{ErrorCode::kPermissionDenied, "a committed event has used the fence's number"};
   // Until a new replica counts, two former ones can still answer reads under the earlier epoch.
   if (status) status = replica_.trust.check_counted(take_id.room_id);
   pb::WriteResponse response;
