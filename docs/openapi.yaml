@@ -945,6 +945,9 @@ components:
         waiting_group_count:
           type: integer
           description: Placement groups that have no quorum because this store is silent or empty. Absent if none.
+        blocks_restarts:
+          type: boolean
+          description: Stores only. True if its placement groups would stop when another of their replicas restarts.
     NodeRole:
       type: string
       enum: [mixer, store, coordinator]

@@ -57,12 +57,12 @@ void print_cluster_status(const api::ClusterStatus& status) {
   for (const api::Node& node : status.nodes()) {
     if (!node.has_waiting_group_count()) continue;
     fmt::print(
-        "{} placement groups wait for {}: start it, or replace it (docs/runbooks/store-down.md)\n",
+        "{} placement groups wait for {}: start it, bring etcd back, or accept its loss "
+        "(docs/runbooks/store-down.md)\n",
         node.waiting_group_count(), node.id());
   }
 }
 
-/// A restarted store needs both other replicas of each of its groups.
 Result<api::Node> check_restart(const Result<api::ClusterStatus>& status,
                                 const std::string& node_id) {
   if (!status) return status.error();
@@ -73,12 +73,18 @@ Result<api::Node> check_restart(const Result<api::ClusterStatus>& status,
     return Error{ErrorCode::kNotFound, "no node has the id " + node_id};
   for (const api::Node& other : status->nodes()) {
     if (node->role() != pb::NODE_ROLE_STORE || other.role() != pb::NODE_ROLE_STORE ||
-        other.id() == node_id || other.state() == api::NODE_STATE_UP ||
-        other.state() == api::NODE_STATE_DRAINING || other.state() == api::NODE_STATE_DRAINED)
+        other.id() == node_id)
       continue;
-    return Error{ErrorCode::kConflict,
-                 fmt::format("{} is {}, so a restart of {} would stop their placement groups",
-                             other.id(), api::format_enum(other.state()), node_id)};
+    const bool is_serving = other.state() == api::NODE_STATE_UP ||
+                            other.state() == api::NODE_STATE_DRAINING ||
+                            other.state() == api::NODE_STATE_DRAINED;
+    // A rolling upgrade reaches the coordinators last.
+    if (other.has_blocks_restarts() ? !other.blocks_restarts() : is_serving) continue;
+    return Error{
+        ErrorCode::kConflict,
+        fmt::format("{} is {}, so a restart of {} would stop their placement groups", other.id(),
+                    is_serving ? "full or not verified" : api::format_enum(other.state()),
+                    node_id)};
   }
   return *node;
 }

@@ -63,6 +63,12 @@ bool is_store_released(const std::vector<pb::StoreStatus>& statuses, const std::
          (status->state() == pb::STORE_STATE_LOST && status->waiting_group_count() == 0);
 }
 
+/// A restarted store needs both other replicas of each of its groups.
+bool blocks_restarts(const pb::StoreStatus& status, api::NodeState state) {
+  const bool is_serving = state == api::NODE_STATE_UP || state == api::NODE_STATE_DRAINING;
+  return status.is_holder() && !(is_serving && status.can_save());
+}
+
 api::Node make_store_view(const pb::NodeRecord& record,
                           const std::vector<pb::StoreStatus>& statuses) {
   api::Node node = make_node_view(record);
@@ -160,7 +166,9 @@ ApiReply ClusterApi::get_status() {
 std::map<std::string, pb::NodeRecord> ClusterApi::list_nodes() const {
   std::map<std::string, pb::NodeRecord> nodes = roster_.list_nodes();
   for (const pb::StoreStatus& store : store_statuses_) {
-    if (nodes.contains(store.node_id()) || is_store_released(store_statuses_, store.node_id()))
+    // A retired store is still missed until other stores have taken its groups.
+    if (nodes.contains(store.node_id()) ||
+        (!store.is_holder() && is_store_released(store_statuses_, store.node_id())))
       continue;
     pb::NodeRecord& node = nodes[store.node_id()];
     node.set_id(store.node_id());
@@ -229,6 +237,9 @@ api::Node ClusterApi::describe_node(const pb::NodeRecord& record, bool is_silent
   const auto status = std::ranges::find(store_statuses_, record.id(), &pb::StoreStatus::node_id);
   if (status != store_statuses_.end() && status->waiting_group_count() != 0)
     node.set_waiting_group_count(status->waiting_group_count());
+  if (record.role() == pb::NODE_ROLE_STORE)
+    node.set_blocks_restarts(status != store_statuses_.end() &&
+                             blocks_restarts(*status, node.state()));
   return node;
 }
 

@@ -110,6 +110,7 @@ Future<Result<std::vector<pb::StoreStatus>>> get_store_statuses(Environment envi
   std::vector<pb::StoreStatus> statuses;
   if (!snapshot->map) co_return statuses;
   const std::vector<uint32_t> group_counts = count_groups_per_store(*snapshot->map);
+  const std::set<StoreIndex> holders = find_holders(*snapshot->map, GroupSet().set());
   std::set<StoreIndex> changing_stores;
   std::map<StoreIndex, uint32_t> shared_rack_counts;
   for (const pb::PlacementGroup& group : snapshot->map->groups()) {
@@ -125,6 +126,8 @@ Future<Result<std::vector<pb::StoreStatus>>> get_store_statuses(Environment envi
     status.set_rack(store.rack());
     status.set_state(
         get_store_state(store, report, group_counts[index], changing_stores.contains(index)));
+    status.set_is_holder(holders.contains(index));
+    status.set_can_save(report.trust() == pb::TRUST_VERIFIED && !report.is_full());
     status.set_node_incarnation(report.node_incarnation());
     status.set_group_count(group_counts[index]);
     status.set_shared_rack_group_count(shared_rack_counts[index]);

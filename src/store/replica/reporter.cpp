@@ -102,6 +102,7 @@ Future<Status> Reporter::update_report() {
   const DiskState disk = replica_.disk.get_state();
   report.mutable_store()->set_weight(static_cast<uint32_t>(disk.capacity_bytes >> 30));
   report.set_free_bytes(disk.free_bytes);
+  report.set_is_full(replica_.disk.is_full());
   report.set_capacity_bytes(disk.capacity_bytes);
   report.set_has_quarantined_files(disk.has_quarantined_files);
   report.set_trust(replica_.trust.get_trust());
