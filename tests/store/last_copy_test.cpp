@@ -160,6 +160,36 @@ TEST(LastCopy, ChunkThatStaysUnreadableIsSealedAsLostAfterTheLostTimeout) {
   EXPECT_EQ(cluster.wait_for(cluster.get_client().get_manifest(take_id))->lost_ranges_size(), 1);
 }
 
+TEST(LastCopy, ChunkThatNoStoreHasIntactDelaysNoMoveAndIsNamedByTheDrain) {
+  StoreCluster cluster;
+  const TakeId take_id = cluster.record_takes(1, 200)[0];
+  cluster.run_for(2s);
+  for (size_t index = 0; index < 3; ++index) {
+    cluster.kill_store(index);
+    SeededRandom random(1);
+    ASSERT_TRUE(cluster.stores[index].disk.flip_bits(random, 1));
+    cluster.start_store(index);
+  }
+  cluster.run_for(10s);
+  ASSERT_TRUE(cluster.read_take(take_id).has_error(ErrorCode::kDataLoss));
+  for (size_t count = 0; count < 3; ++count) cluster.add_store("");
+  ASSERT_TRUE(cluster.wait_until_settled());
+  const auto drain_store = [&](size_t index) {
+    return cluster.wait_for(cluster.get_client().drain_store(cluster.stores[index].id));
+  };
+  for (size_t index = 0; index < 3; ++index) std::ignore = drain_store(index);
+  cluster.run_for(1min);
+  for (size_t index = 0; index < 3; ++index) {
+    EXPECT_EQ(cluster.sum_metric(index, "cuckoo_store_groups"), 0);
+    const Status status = drain_store(index);
+    ASSERT_TRUE(status.has_error(ErrorCode::kConflict));
+    EXPECT_NE(status.error().message.find(format_take_id(take_id)), std::string::npos);
+  }
+  ASSERT_TRUE(cluster.wait_for(cluster.get_client().delete_take(take_id)));
+  EXPECT_TRUE(cluster.wait_until_settled());
+  EXPECT_TRUE(drain_store(0));
+}
+
 TEST(LastCopy, StoreWhoseIndexIsNewerThanItsFilesIsActiveOnlyOnceItIsRepaired) {
   StoreCluster cluster(3, 1, {.scrub_bytes_per_second = 100});
   cluster.record_takes(20, 600);

@@ -1,6 +1,6 @@
 #include "store/client/store_administration.h"
 
-#include <fmt/core.h>
+#include <fmt/format.h>
 
 #include <algorithm>
 #include <set>
@@ -71,6 +71,19 @@ Status mark_draining(pb::PlacementMap& map, const std::string& node_id, bool is_
   return start_drain(map, store, disk_id);
 }
 
+/// Fails if the store has left all its groups, and keeps takes that no replica can confirm.
+Status check_hand_off(const pb::PlacementMap& map, const pb::StoreReport& report) {
+  const std::optional<StoreIndex> index = find_store(map, report.store().node_id());
+  if (report.damaged_take_ids().empty() || !index || !is_present(map.stores(*index)) ||
+      find_holders(map, GroupSet().set()).contains(*index))
+    return {};
+  return Error{ErrorCode::kConflict,
+               fmt::format("{} keeps these takes, because they have a chunk that no store has "
+                           "intact: {}. Delete them to end the drain "
+                           "(docs/runbooks/store-disk-damaged.md)",
+                           report.store().node_id(), fmt::join(report.damaged_take_ids(), ", "))};
+}
+
 /// Returns a replica whose rack has another. Earlier replica sets count, because a quorum needs
 /// them.
 std::optional<StoreIndex> find_shared_rack(const pb::PlacementMap& map,
@@ -99,7 +112,7 @@ Future<Status> drain_store(Environment environment, std::string node_id, bool is
     advance_version(map, environment.scheduler.get_wall_time());
     const cluster::Transaction update = make_map_update(map, snapshot->map_revision);
     const auto revision = co_await environment.key_value_store.commit(update);
-    if (revision) co_return Status();
+    if (revision) co_return check_hand_off(map, snapshot->reports[node_id]);
     if (!revision.has_error(ErrorCode::kConflict)) co_return revision.error();
   }
 }

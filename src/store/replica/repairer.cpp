@@ -197,7 +197,10 @@ Future<Status> Repairer::repair_take(TakeId take_id, std::optional<std::string> 
   }
   const auto repair = [&] { return repair_blobs(take_id, addresses); };
   const Status status = co_await run_exclusively(take_id, repair);
-  co_return qualify_loss(take_id, has_skipped_store, status);
+  const Status outcome = qualify_loss(take_id, has_skipped_store, status);
+  if (outcome) replica_.damaged_takes.erase(take_id);
+  if (outcome.has_error(ErrorCode::kDataLoss)) replica_.damaged_takes.insert(take_id);
+  co_return outcome;
 }
 
 }  // namespace cuckoo::store

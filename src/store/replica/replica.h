@@ -76,6 +76,8 @@ class Replica {
   RoomRegistry rooms{disk};
   TrustMachine trust;
   PeerHealth peers;
+  /// Takes with a blob that no store has intact, so that no repair or move can complete them.
+  std::set<TakeId> damaged_takes;
 };
 
 }  // namespace cuckoo::store

@@ -10,18 +10,27 @@ constexpr Duration kReportInterval = 1s;
 constexpr Duration kFirstReportInterval = 50ms;
 /// Bounds the cost of a report while a large store is rebuilt.
 constexpr size_t kMaxCountedTakesPerGroup = 100;
+constexpr int kMaxReportedDamagedTakes = 10;
 
-void count_takes(DiskReader& reader, pb::StoreReport& report) {
+void count_takes(DiskReader& reader, const std::set<TakeId>& damaged_takes,
+                 pb::StoreReport& report) {
+  report.clear_damaged_take_ids();
+  for (const TakeId take_id : damaged_takes) {
+    if (report.damaged_take_ids_size() == kMaxReportedDamagedTakes) break;
+    if (is_readable(read_state(reader, take_id)))
+      report.add_damaged_take_ids(format_take_id(take_id));
+  }
   GroupSet incomplete_groups;
   size_t incomplete_count = 0;
   TakeQuery query{.limit = kMaxCountedTakesPerGroup};
   for (bool has_more = true; has_more; query.groups = ~incomplete_groups) {
     const std::vector<TakeId> take_ids = list_takes(reader, TakeIndex::kIncomplete, query);
     for (const TakeId& take_id : take_ids) {
-      incomplete_groups.set(get_group_index(take_id.room_id));
       query.start_after = take_id;
+      if (damaged_takes.contains(take_id)) continue;
+      incomplete_groups.set(get_group_index(take_id.room_id));
+      ++incomplete_count;
     }
-    incomplete_count += take_ids.size();
     has_more = take_ids.size() == query.limit;
   }
   *report.mutable_incomplete_groups() = to_group_indexes(incomplete_groups);
@@ -139,12 +148,14 @@ Future<Status> Reporter::update_report() {
   // Taken before the count, which then covers every take that the synchronization marked.
   *report.mutable_unsynchronized_groups() =
       to_group_indexes(replica_.trust.get_unsynchronized_groups());
-  const auto count = [&](DiskReader& reader) { count_takes(reader, report); };
+  // The job runs on another thread.
+  const std::set<TakeId> damaged_takes = replica_.damaged_takes;
+  const auto count = [&](DiskReader& reader) { count_takes(reader, damaged_takes, report); };
   const Status status = co_await replica_.run_read(count);
   if (!status) co_return status;
   const bool is_rebuilt = report.trust() == pb::TRUST_VERIFIED &&
                           report.unsynchronized_groups().empty() &&
-                          report.incomplete_take_count() == 0;
+                          report.incomplete_take_count() == 0 && report.damaged_take_ids().empty();
   const uint64_t compared_id = replica_.metadata.get_synced_identity().compared_quarantine_id();
   if (disk.has_quarantined_files && is_rebuilt && compared_id != 0 &&
       replica_.disk.check_incarnation(report.incarnation()))

@@ -61,7 +61,7 @@ class ReplicatedStoreNode final : public StoreNode {
     add_metric("scrub_passes_total", "Completed verifications of the whole disk.",
                scrubber_.get_pass_count());
     add_metric("incomplete_takes", "Finished takes that wait for repair, at most 100 per group.",
-               report.incomplete_take_count());
+               report.incomplete_take_count() + report.damaged_take_ids_size());
     add_metric("trust", "-2: empty, older or unchecked disk, 0: recovering, 2: verified.",
                report.trust());
     if (const MapPointer& map = replica_.placement.get_map()) {

@@ -43,6 +43,7 @@ Future<bool> offer_take(Replica& replica, std::string own_address, TakeId take_i
     for (Future<Result<pb::Empty>>& call : calls) {
       const Result<pb::Empty> answer = co_await call;
       if (answer) ++confirmed_count;
+      if (answer.has_error(ErrorCode::kDataLoss)) replica.damaged_takes.insert(take_id);
       if (answer.has_error(is_first_round ? ErrorCode::kUnknownOutcome : ErrorCode::kRateLimited))
         ++pending_count;
     }
@@ -60,6 +61,7 @@ Future<Status> hand_off_take(Replica& replica, std::string own_address, TakeId t
   // A refused offer is repeated in the next pass, and does not hold up the other takes.
   if (!is_confirmed || !replica.check_epoch(take_id.room_id, epoch) || is_held())
     co_return Status();
+  replica.damaged_takes.erase(take_id);
   const auto remove = [take_id](DiskTransaction& transaction) {
     remove_take(transaction, take_id);
   };
