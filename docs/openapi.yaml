@@ -1299,6 +1299,9 @@ components:
         revision: {type: integer, description: Rises when late frames or declarations arrive.}
         manifest_revision: {type: integer, description: revision plus the erased members' count.}
         is_complete: {type: boolean, description: Every stem is complete and it was not interrupted.}
+        has_unreachable_frames:
+          type: boolean
+          description: Present only if true. The take lacks saved frames that no reachable store had intact at the seal. They are not known to be lost, and make a later revision if a store returns with them.
         stems: {type: array, items: {$ref: "#/components/schemas/Stem"}}
     TakeDescription:
       type: object

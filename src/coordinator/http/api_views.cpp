@@ -136,6 +136,7 @@ api::Take make_finished_take_view(const pb::Manifest& manifest) {
   take.set_state(api::TAKE_STATE_FINISHED);
   take.set_revision(manifest.revision());
   take.set_manifest_revision(manifest.revision() + manifest.erased_member_ids_size());
+  if (!manifest.lost_ranges().empty()) take.set_has_unreachable_frames(true);
   take.set_is_complete(!manifest.description().is_interrupted() &&
                        std::ranges::count(manifest.description().participants(), true,
                                           &pb::Participant::is_complete) == manifest.stems_size());
