@@ -717,6 +717,25 @@ TEST(Trust, SecondProcessWithTheSameIdCountsAsARestart) {
   EXPECT_TRUE(cluster.verify_take(take_id));
 }
 
+TEST(Trust, ReplacedProcessThatReturnsLeavesItsReplacementVerified) {
+  StoreCluster cluster;
+  const TakeId take_id = cluster.record_takes(1)[0];
+  cluster.stores.push_back({"store-0", "rack-0", "store-3"});
+  const auto partition = cluster.simulation.network.add_partition(
+      {"store-0"}, {"store-1", "store-2", "store-3", "etcd-0", "etcd-1", "etcd-2"});
+  cluster.run_for(7s);
+  cluster.start_store(3);
+  cluster.run_for(20s);
+  cluster.simulation.network.heal_partition(partition);
+  cluster.run_for(30s);
+  EXPECT_FALSE(cluster.stores[0].service->is_ready());
+  cluster.kill_store(2);
+  for (int read_count = 0; read_count < 20; ++read_count) {
+    cluster.run_for(1s);
+    ASSERT_TRUE(cluster.verify_take(take_id));
+  }
+}
+
 TEST(Trust, RebuildOfOpenTakesEndsDuringUpdatesOfTheMapThatMoveNoGroup) {
   StoreCluster cluster;
   cluster.append_range(cluster.draw_take_id(), 0, 20);

@@ -115,7 +115,7 @@ Detached PlacementController::control_placement() {
   std::optional<Time> creation_time;
   for (bool has_map = false;;) {
     co_await environment_.scheduler.sleep_for(has_map ? kControlInterval : kBootstrapInterval);
-    if (!update_leadership()) continue;
+    if (!update_leadership() || directory_.is_replaced()) continue;
     const MapPointer own_map = replica_.placement.get_map();
     const auto snapshot = co_await read_placement_snapshot(environment_.key_value_store);
     if (!snapshot) continue;

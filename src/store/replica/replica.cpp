@@ -4,10 +4,11 @@
 
 namespace cuckoo::store {
 
-Replica::Replica(Environment environment, std::string node_id, ChunkStore& chunk_store,
-                 StoreOptions options)
+Replica::Replica(Environment environment, const cluster::NodeDirectory& directory,
+                 ChunkStore& chunk_store, StoreOptions options)
     : environment(environment),
-      node_id(std::move(node_id)),
+      directory(directory),
+      node_id(directory.get_self().id()),
       options(options),
       disk(environment, chunk_store, options.reserved_bytes, [this] { trust.handle_disk_reset(); }),
       processes(this->node_id, environment.random),
@@ -25,6 +26,8 @@ void Replica::add_method_handler(const std::string& method, Transport::Handler h
 
 Error Replica::make_unloaded_error() const {
   if (!metadata.is_loaded()) return make_no_map_error();
+  if (directory.is_replaced())
+    return {ErrorCode::kUnavailable, "another process is registered under the store's id"};
   if (trust.has_pending_loss())
     return {ErrorCode::kUnavailable, "the store has accept-data-loss, and waits for etcd"};
   return {ErrorCode::kUnavailable,

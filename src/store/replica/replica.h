@@ -16,7 +16,7 @@ Result<Response> make_response(const Status& status, Response response = {}) {
 /// The context of one store node's services: the parts that they share, and shorthands for those.
 class Replica {
  public:
-  Replica(Environment environment, std::string node_id, ChunkStore& chunk_store,
+  Replica(Environment environment, const cluster::NodeDirectory& directory, ChunkStore& chunk_store,
           StoreOptions options);
 
   /// Registers `method` as the handler of Request. It is called only once is_loaded().
@@ -33,9 +33,11 @@ class Replica {
 
   /// True if the store may serve and send what its disk has.
   [[nodiscard]] bool is_loaded() const { return losses.is_disk_admitted(); }
-  /// True if it may exchange polls and maps, which it needs before is_loaded().
+  /// True if it may exchange polls and maps, which it needs before is_loaded(). Two processes that
+  /// polled under one id would keep replacing each other's process number.
   [[nodiscard]] bool can_poll() const {
-    return metadata.is_loaded() && !losses.is_disk_abandoned() && !trust.has_pending_loss();
+    return metadata.is_loaded() && !losses.is_disk_abandoned() && !trust.has_pending_loss() &&
+           !directory.is_replaced();
   }
   /// Requires a placement map.
   [[nodiscard]] Status check_admitted(RoomId room_id) const {
@@ -65,6 +67,7 @@ class Replica {
   }
 
   const Environment environment;
+  const cluster::NodeDirectory& directory;
   const std::string node_id;
   const StoreOptions options;
   ReplicaDisk disk;

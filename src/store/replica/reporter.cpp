@@ -77,7 +77,8 @@ Detached Reporter::report_periodically() {
     if (replica_.metadata.get_synced_identity().generation() == 0) continue;
     // The metrics and the quarantine need this while etcd is unreachable too.
     const Status status = co_await update_report();
-    if (!status || !revision || placement.is_foreign() || replica_.losses.is_disk_abandoned())
+    if (!status || !revision || placement.is_foreign() || replica_.losses.is_disk_abandoned() ||
+        replica_.directory.is_replaced())
       continue;
     // The report makes the map point to this process, so it must not replace an unread one.
     const cluster::Transaction update{.conditions = {{key, *revision}},

@@ -23,7 +23,7 @@ class ReplicatedStoreNode final : public StoreNode {
                       ChunkStore& chunk_store, StoreOptions options)
       : transport_(environment, directory.get_self().id()),
         fence_cache_(chunk_store),
-        replica_(transport_.get_environment(), directory.get_self().id(), fence_cache_, options),
+        replica_(transport_.get_environment(), directory, fence_cache_, options),
         change_feed_(replica_, directory),
         synchronizer_(replica_, repairer_),
         reporter_(replica_, copier_, synchronizer_, directory.get_self()),
@@ -36,7 +36,9 @@ class ReplicatedStoreNode final : public StoreNode {
     delete_expired_takes(replica_, change_feed_, synchronizer_);
   }
 
-  [[nodiscard]] bool is_ready() const override { return replica_.trust.is_ready(); }
+  [[nodiscard]] bool is_ready() const override {
+    return replica_.can_poll() && replica_.trust.is_ready();
+  }
   [[nodiscard]] std::string get_loss_id() const override {
     const bool is_awaited = synchronizer_.get_waiting_group_counts().contains(replica_.node_id);
     return is_awaited ? replica_.trust.get_loss_id() : "";
