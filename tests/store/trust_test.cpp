@@ -645,6 +645,14 @@ TEST(Trust, RestartBesideADeadStoreWaitsUntilItReturnsOrIsReplaced) {
   }
 }
 
+TEST(Trust, IsolatedStoreNamesNoHealthyStoreAsAwaited) {
+  StoreCluster cluster;
+  cluster.isolate_store(2);
+  cluster.run_for(20s);
+  for (size_t index = 0; index < 3; ++index)
+    EXPECT_EQ(cluster.sum_metric(index, "cuckoo_store_waiting_groups"), 0);
+}
+
 TEST(Trust, WritersOfferNewRoomsOnlyTheGroupsThatDoNotWait) {
   StoreCluster cluster(4);
   ASSERT_TRUE(cluster.wait_until_settled());

@@ -70,9 +70,13 @@ class ReplicatedStoreNode final : public StoreNode {
       const std::map<std::string, uint32_t>& counts = synchronizer_.get_waiting_group_counts();
       for (const StoreIndex index : find_holders(*map, replica_.get_held_groups())) {
         const std::string& node_id = map->stores(index).node_id();
+        // A store that reaches neither a peer nor etcd may be the one that is cut off.
+        const bool is_known =
+            replica_.directory.is_connected() ||
+            !replica_.peers.unresponsive_addresses.contains(map->stores(index).address());
         add_metric("waiting_groups",
                    "Placement groups without a quorum until awaited_store returns.",
-                   counts.contains(node_id) ? counts.at(node_id) : 0);
+                   is_known && counts.contains(node_id) ? counts.at(node_id) : 0);
         metrics.back().labels = {{"awaited_store", node_id}};
       }
     }
