@@ -748,6 +748,31 @@ TEST_F(ThreadedDisk, IndexWithoutItsCurrentFileIsQuarantined) {
   EXPECT_TRUE(store->get_state().has_quarantined_files);
 }
 
+TEST_F(ThreadedDisk, QuarantinedBlobsAreReadableAfterARepairOfTheirIndex) {
+  for (const char* key : {"in an intact table", "in the corrupt table"}) {
+    ASSERT_TRUE(write_blob(key, key));
+    ASSERT_TRUE(open_store());
+  }
+  ASSERT_TRUE(write_blob("in the log", "in the log"));
+  store.reset();
+  std::fstream(std::ranges::max(list_files(".sst")), std::ios::in | std::ios::out) << "garbage";
+  fs::remove(*directory / "takes-v1/index/CURRENT");
+  ASSERT_TRUE(open_store());
+  const uint64_t quarantine_id = store->get_state().quarantine_id;
+  ASSERT_EQ(read_blob("in the log"), std::nullopt);
+  store.reset();
+
+  fs::remove_all(*directory / "takes-v1");
+  fs::rename(*directory / fmt::format("damaged-{}", quarantine_id), *directory / "takes-v1");
+  std::ofstream(*directory / "repair-index").close();
+  for (int start_count = 0; start_count < 2; ++start_count) {
+    ASSERT_TRUE(open_store());
+    for (const char* key : {"in an intact table", "in the log"}) EXPECT_EQ(read_blob(key), key);
+    EXPECT_FALSE(store->get_state().has_quarantined_files);
+    EXPECT_FALSE(fs::exists(*directory / "repair-index"));
+  }
+}
+
 TEST_F(ThreadedDisk, ManifestWithoutItsLastFlushCountsAsLostWrites) {
   for (const char* key : {"in the first table", "in the dropped table", "in the log"}) {
     ASSERT_TRUE(open_store());

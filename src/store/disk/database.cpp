@@ -41,6 +41,14 @@ rocksdb::Status Database::open_files() {
   return status;
 }
 
+rocksdb::Status Database::repair_files() {
+  rocksdb::Status status = index_.repair_files();
+  if (status.ok()) status = index_.open_files();
+  // The salvaged record of the log's tail can be an earlier one, after which a start removes all.
+  const std::optional<Extent> tail = log_.find_last_extent();
+  return status.ok() && tail ? write_log_tail(index_.get_instance(), *tail) : status;
+}
+
 rocksdb::Status Database::flush_if_due() {
   const Time now = std::chrono::steady_clock::now();
   if (now < next_flush_time_ && write_cache_.key_gaps.size() < WriteCache::kMaxEntryCount)

@@ -16,6 +16,8 @@ class Database {
   Database(const std::filesystem::path& directory, rocksdb::Env& environment);
 
   rocksdb::Status open_files();
+  /// Salvages what is intact of a corrupt index. The object is not to be used afterwards.
+  rocksdb::Status repair_files();
   /// Needs no free space. Only run_read() may follow.
   rocksdb::Status open_files_read_only() { return index_.open_files_read_only(); }
   /// True if open_files() dropped the writes from a corrupt or missing log record on.

@@ -26,6 +26,8 @@ constexpr std::string_view kVersionMarkerName = "takes-v1.protocol-2";
 /// An empty file that those stores created.
 constexpr std::string_view kFormerVersionMarkerName = "takes-v1.revisions";
 constexpr std::string_view kQuarantinePrefix = "damaged-";
+/// An operator's file that has the index salvaged at the next start.
+constexpr std::string_view kRepairFlagName = "repair-index";
 /// A file that is deleted once the disk is full, so that the index can still record deletions.
 constexpr std::string_view kReserveName = "reserved-space";
 /// Holds a flush of the index's write buffer.
@@ -65,6 +67,8 @@ class DiskChunkStore final : public ChunkStore {
         environment_(rocksdb::NewCompositeEnv(file_system)) {}
 
   Status start_threads() {
+    if (const rocksdb::Status status = repair_index_if_flagged(); !status.ok())
+      return to_error(status);
     open_database();
     // A full disk can get space back without a restart.
     if (!failure_.ok() && !failure_.IsNoSpace()) return to_error(failure_);
@@ -225,6 +229,15 @@ class DiskChunkStore final : public ChunkStore {
     failure_ = status;
     if (is_damage(status)) quarantine_files();
     if (status.IsNoSpace()) release_reserve();
+  }
+
+  rocksdb::Status repair_index_if_flagged() {
+    const std::filesystem::path path = data_directory_ / kRepairFlagName;
+    if (!environment_->FileExists(path).ok()) return {};
+    log_warning("the store salvages its index, because {} exists", path.string());
+    const rocksdb::Status status =
+        Database(data_directory_ / kDirectoryName, *environment_).repair_files();
+    return status.ok() ? environment_->DeleteFile(path) : status;
   }
 
   void open_database() {

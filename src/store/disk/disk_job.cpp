@@ -219,6 +219,12 @@ rocksdb::Status run_read_job(const JobFiles& files, const ChunkStore::ReadJob& j
   return transaction.get_status();
 }
 
+rocksdb::Status write_log_tail(rocksdb::DB& index, Extent tail) {
+  rocksdb::WriteOptions options;
+  options.sync = true;
+  return index.Put(options, kLogTailKey, encode_extent(tail));
+}
+
 std::optional<Extent> read_log_tail(DiskReader& reader) {
   return parse_extent(reader.read_record(kLogTailKey).value_or(""));
 }

@@ -41,5 +41,6 @@ rocksdb::Status run_write_job(const JobFiles& files, WriteCache& cache,
 rocksdb::Status run_read_job(const JobFiles& files, const ChunkStore::ReadJob& job);
 /// Returns the extent of the newest commit in the segment log.
 std::optional<Extent> read_log_tail(DiskReader& reader);
+rocksdb::Status write_log_tail(rocksdb::DB& index, Extent tail);
 
 }  // namespace cuckoo::store

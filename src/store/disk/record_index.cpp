@@ -65,6 +65,10 @@ rocksdb::Status RecordIndex::open_files_read_only() {
   return status;
 }
 
+rocksdb::Status RecordIndex::repair_files() {
+  return rocksdb::RepairDB(directory_, make_index_options(environment_));
+}
+
 rocksdb::Status RecordIndex::run_change(const std::function<rocksdb::Status()>& change) {
   const std::lock_guard lock(change_mutex_);
   const rocksdb::Status status = failure_latch_->record_status({});

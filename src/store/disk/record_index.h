@@ -18,6 +18,8 @@ class RecordIndex {
 
   rocksdb::Status open_files();
   rocksdb::Status open_files_read_only();
+  /// Rebuilds the closed index from the intact blocks of its tables and logs.
+  rocksdb::Status repair_files();
   /// True if open_files() dropped the writes from a corrupt or missing log record on.
   [[nodiscard]] bool has_lost_writes() const { return has_lost_writes_; }
 

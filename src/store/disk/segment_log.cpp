@@ -128,6 +128,15 @@ rocksdb::Status SegmentLog::recover_log(std::optional<Extent> tail) {
   return status;
 }
 
+std::optional<Extent> SegmentLog::find_last_extent() const {
+  std::vector<std::string> names;
+  if (!environment_.GetChildren(directory_, &names).ok()) return std::nullopt;
+  std::erase_if(names, [](const std::string& name) { return !name.ends_with(".segment"); });
+  if (names.empty()) return std::nullopt;
+  const uint64_t segment_id = std::strtoull(std::ranges::max(names).c_str(), nullptr, 16);
+  return Extent{segment_id, 0, get_file_size(segment_id)};
+}
+
 void SegmentLog::start_segment() {
   active_file_.reset();
   synced_size_ = 0;

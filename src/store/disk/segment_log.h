@@ -79,6 +79,8 @@ class SegmentLog {
 
   [[nodiscard]] uint64_t get_active_segment_id() const { return active_segment_id_; }
   [[nodiscard]] bool has_files() const;
+  /// All bytes of the newest file, if there is one.
+  [[nodiscard]] std::optional<Extent> find_last_extent() const;
   /// 0 if the file is missing or inaccessible.
   [[nodiscard]] uint32_t get_file_size(uint64_t segment_id) const;
 
