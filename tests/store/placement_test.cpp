@@ -118,6 +118,26 @@ TEST(Placement, StoresThatReturnAtAnUnreachableAddressGetNoGroups) {
   EXPECT_EQ(cluster.get_writer().get_refusal_reason(), "");
 }
 
+TEST(Placement, SecondStoreIsGivenUpOnlyOnceTheFirstOneIsCopied) {
+  StoreCluster cluster(3, 1, {.lost_timeout = 30s, .repair_bytes_per_second = 1e3});
+  const std::vector<TakeId> take_ids = cluster.record_takes(20, 200);
+  cluster.run_for(2s);
+  for (const size_t index : {0, 1}) {
+    cluster.kill_store(index);
+    cluster.add_store(cluster.stores[index].rack);
+    cluster.run_for(45s);
+    EXPECT_EQ(cluster.get_store_state(index),
+              index == 0 ? pb::STORE_STATE_LOST : pb::STORE_STATE_ABSENT);
+  }
+  const auto drain_second_store = [&] {
+    return cluster.wait_for(cluster.get_client().drain_store("store-1"));
+  };
+  EXPECT_TRUE(drain_second_store().has_error(ErrorCode::kConflict));
+  ASSERT_TRUE(cluster.wait_until_settled(20min));
+  EXPECT_EQ(cluster.get_store_state(1), pb::STORE_STATE_LOST);
+  EXPECT_TRUE(cluster.verify_takes(take_ids));
+}
+
 TEST(Placement, QuarantineDoesNotEndADrain) {
   StoreCluster cluster(4);
   ASSERT_TRUE(start_drain(cluster, 3));

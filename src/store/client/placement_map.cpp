@@ -129,6 +129,25 @@ Future<Result<PlacementSnapshot>> read_placement_snapshot(cluster::KeyValueStore
   co_return snapshot;
 }
 
+bool has_group_with_one_copy(const pb::PlacementMap& map, const PlacementSnapshot& snapshot,
+                             std::optional<StoreIndex> index) {
+  std::vector<GroupSet> incomplete_groups(map.stores_size());
+  for (const auto& [node_id, report] : snapshot.reports) {
+    const std::optional<StoreIndex> reporter = find_store(map, node_id);
+    if (reporter && is_present(map.stores(*reporter)))
+      incomplete_groups[*reporter] = to_group_set(report.incomplete_groups());
+  }
+  if (index) incomplete_groups[*index].set();
+  for (int group_index = 0; group_index < map.groups_size(); ++group_index) {
+    const auto is_incomplete = [&](StoreIndex replica) {
+      return incomplete_groups[replica].test(group_index);
+    };
+    if (std::ranges::count_if(get_replicas(map.groups(group_index)), is_incomplete) > 1)
+      return true;
+  }
+  return false;
+}
+
 void add_damaged_store(pb::PlacementMap& map, const std::string& node_id) {
   if (std::ranges::count(map.damaged_store_ids(), node_id) == 0) map.add_damaged_store_ids(node_id);
 }

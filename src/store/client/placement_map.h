@@ -117,6 +117,11 @@ struct PlacementSnapshot {
 
 Future<Result<PlacementSnapshot>> read_placement_snapshot(cluster::KeyValueStore& key_value_store);
 
+/// True if a group can have only one complete copy without store `index`, because its other
+/// replicas still copy takes. The map does not say which groups a store has held, so all count.
+bool has_group_with_one_copy(const pb::PlacementMap& map, const PlacementSnapshot& snapshot,
+                             std::optional<StoreIndex> index);
+
 /// Adds `node_id` to map.damaged_store_ids(), unless it is there.
 void add_damaged_store(pb::PlacementMap& map, const std::string& node_id);
 

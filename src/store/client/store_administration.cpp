@@ -50,8 +50,9 @@ Status start_drain(const pb::PlacementMap& map, pb::PlacedStore& store, uint64_t
   return {};
 }
 
-Status mark_draining(pb::PlacementMap& map, const std::string& node_id, bool is_down,
-                     uint64_t disk_id) {
+Status mark_draining(pb::PlacementMap& map, PlacementSnapshot& snapshot, const std::string& node_id,
+                     bool is_down) {
+  const uint64_t disk_id = snapshot.reports[node_id].disk_id();
   const std::optional<StoreIndex> index = find_store(map, node_id);
   if (!index) return Error{ErrorCode::kNotFound, "no store has this node id"};
   pb::PlacedStore& store = *map.mutable_stores(*index);
@@ -62,6 +63,13 @@ Status mark_draining(pb::PlacementMap& map, const std::string& node_id, bool is_
                    fmt::format("{} is already lost, and it and {} may hold the only copies of "
                                "saved frames: start one of them (docs/runbooks/store-down.md)",
                                partner->node_id(), node_id)};
+    }
+    if (store.presence() != pb::PRESENCE_LOST && has_group_with_one_copy(map, snapshot, index)) {
+      return Error{ErrorCode::kConflict,
+                   fmt::format("{} may hold the second copy of takes that other stores are still "
+                               "copying: start it, or wait until they are up "
+                               "(docs/runbooks/store-down.md)",
+                               node_id)};
     }
     store.set_presence(pb::PRESENCE_LOST);
     // If it returns with this disk, it is drained like a store that was up.
@@ -106,8 +114,7 @@ Future<Status> drain_store(Environment environment, std::string node_id, bool is
     if (!snapshot) co_return snapshot.error();
     if (!snapshot->map) co_return make_no_map_error();
     pb::PlacementMap map = *snapshot->map;
-    const Status status =
-        mark_draining(map, node_id, is_down, snapshot->reports[node_id].disk_id());
+    const Status status = mark_draining(map, *snapshot, node_id, is_down);
     if (!status) co_return status;
     advance_version(map, environment.scheduler.get_wall_time());
     const cluster::Transaction update = make_map_update(map, snapshot->map_revision);

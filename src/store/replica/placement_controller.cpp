@@ -182,7 +182,7 @@ Future<> PlacementController::update_map(PlacementSnapshot snapshot) {
   for (const cluster::KeyValue& entry : damaged_stores->entries)
     add_damaged_store(map, entry.key.substr(damaged_range.prefix.size()));
   apply_reports(map, snapshot);
-  failure_detector_.update_presence(map);
+  failure_detector_.update_presence(map, snapshot);
   failure_detector_.synchronize_absent_stores(map, snapshot);
   if (snapshot.map) {
     log_presence_changes(*snapshot.map, map);
@@ -194,7 +194,10 @@ Future<> PlacementController::update_map(PlacementSnapshot snapshot) {
     assign_groups(map);
   }
   map.set_cluster_id(environment_.etcd_guard.get_cluster_id());
-  const std::vector<std::string> removed_ids = remove_retired_stores(map);
+  // A read reports a loss only once no store of the map can have the chunk.
+  const std::vector<std::string> removed_ids = has_group_with_one_copy(map, snapshot, std::nullopt)
+                                                   ? std::vector<std::string>()
+                                                   : remove_retired_stores(map);
   for (const std::string& node_id : removed_ids) {
     if (has_quarantined_files(snapshot, node_id)) add_damaged_store(map, node_id);
   }

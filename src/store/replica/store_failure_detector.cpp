@@ -120,7 +120,8 @@ void StoreFailureDetector::discount_common_stall() {
   }
 }
 
-void StoreFailureDetector::update_presence(pb::PlacementMap& map) {
+void StoreFailureDetector::update_presence(pb::PlacementMap& map,
+                                           const PlacementSnapshot& snapshot) {
   const Time now = scheduler_.now();
   const size_t present_count = std::count_if(map.stores().begin(), map.stores().end(), is_present);
   for (int index = 0; index < map.stores_size(); ++index) {
@@ -134,7 +135,8 @@ void StoreFailureDetector::update_presence(pb::PlacementMap& map) {
     if (now - observation.healthy_time < options_.absent_timeout) {
       if (observation.was_healthy) presence = pb::PRESENCE_PRESENT;
     } else if (silence >= options_.lost_timeout && present_count >= kWriteQuorum &&
-               find_lost_partner(map, index) == nullptr) {
+               find_lost_partner(map, index) == nullptr &&
+               !has_group_with_one_copy(map, snapshot, index)) {
       presence = pb::PRESENCE_LOST;
     } else {
       presence = std::max(presence, pb::PRESENCE_ABSENT);

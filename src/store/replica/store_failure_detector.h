@@ -19,7 +19,7 @@ class StoreFailureDetector {
   [[nodiscard]] std::optional<bool> check_reachability(const pb::PlacedStore& store,
                                                        const PlacementSnapshot& snapshot) const;
   /// Sets the presence of each store of `map`.
-  void update_presence(pb::PlacementMap& map);
+  void update_presence(pb::PlacementMap& map, const PlacementSnapshot& snapshot);
   /// For each absent store of `map`, continues the silence that an earlier leader has recorded in
   /// etcd, and records it for the next leader. `snapshot` is the last one observed.
   void synchronize_absent_stores(const pb::PlacementMap& map, const PlacementSnapshot& snapshot);
