@@ -2,6 +2,7 @@
 
 #include "cluster/cluster_record.h"
 #include "store/replica/take_table.h"
+#include "tests/store/remaining_copies.h"
 #include "tests/store/store_cluster.h"
 
 namespace cuckoo::store {
@@ -165,6 +166,20 @@ TEST(ClusterRecovery, DeletesOnlyDisposableKeys) {
   ASSERT_TRUE(cluster.recover_cluster({.is_forced = true}));
   EXPECT_EQ(key_space.get_entry(kept_key).value, "id");
   EXPECT_EQ(key_space.get_entry(room_key).revision, 0);
+}
+
+TEST(ClusterRecovery, RemembersTheQuarantinedFilesOfAStoreThatIsDown) {
+  StoreCluster cluster(4, 1, {.lost_timeout = 30s});
+  cluster.stores[3].disk.quarantine_contents();
+  cluster.start_store(3);
+  cluster.run_for(10s);
+  cluster.kill_store(3);
+  cluster.simulation.etcd.lose_all_data();
+  ASSERT_TRUE(cluster.recover_cluster());
+  cluster.run_for(1min);
+  ASSERT_EQ(cluster.get_map()->stores_size(), 3);
+  EXPECT_THAT(list_damaged_store_ids(cluster.wait_for(cluster.get_client().erase_user("user-1"))),
+              testing::ElementsAre("store-3"));
 }
 
 TEST(ClusterRecovery, WaitsForEveryNamedStoreSoOldBackupsHideNoTake) {

@@ -202,9 +202,17 @@ class ClusterRecovery {
     if (!snapshot) co_return snapshot.error();
     const bool is_own_cluster = snapshot->map && is_same_cluster(*snapshot->map, map);
     for (auto& [node_id, report] : snapshot->reports) {
+      if (!is_own_cluster) report.Clear();
+    }
+    // Such a store keeps erasures incomplete, even if it never reports again.
+    for (const pb::PlacedStore& store : map.stores()) {
+      if (store.has_quarantined_files())
+        snapshot->reports[store.node_id()].set_has_quarantined_files(true);
+    }
+    for (auto& [node_id, report] : snapshot->reports) {
       cluster::Transaction update{.conditions = {{cluster::kClusterKey, record_revision}}};
       const std::optional<StoreIndex> index = find_store(map, node_id);
-      if (index && is_own_cluster) {
+      if (index) {
         report.set_is_disk_version_unknown(true);
         // The rest must neither change the map nor end a move.
         *report.mutable_store() = map.stores(*index);

@@ -154,6 +154,7 @@ void PlacementController::apply_reports(pb::PlacementMap& map, const PlacementSn
     }
     store.set_node_id(node_id);
     store.set_address(report.store().address());
+    store.set_has_quarantined_files(report.has_quarantined_files());
     store.set_rack(report.store().rack());
     store.set_weight(std::max(report.store().weight(), 1U));
     // A quarantine gives the same disk a new id.
