@@ -163,3 +163,49 @@ def test_erasure_is_complete_only_without_quarantined_audio(cluster, room, is_pe
         cluster.restart_node("store-0")
     assert poll_until(lambda: is_erasure_complete(cluster, "ann"), interval_s=1)
     assert poll_until(lambda: not has_audio_on_disk())
+
+
+def is_restart_allowed(cluster, node_id):
+    return cluster.sandbox.run_command("cuckoo", "node", "check-restart", node_id).exit_status == 0
+
+
+def test_restart_is_refused_while_a_retired_store_is_still_a_replica(cluster):
+    cluster.stop_node("store-2")
+    wait_until(lambda: cluster.get_node_states().get("store-2") == "down", "the lease's expiry")
+    for command in ("drain", "retire"):
+        cluster.sandbox.check_command("cuckoo", "node", command, "store-2")
+    assert not poll_until(lambda: is_restart_allowed(cluster, "store-0"), 3)
+    assert cluster.get_node_states()["store-2"] == "down"
+
+
+def test_restart_is_allowed_beside_a_stopped_store_without_groups(new_cluster):
+    cluster = new_cluster.start(store_count=4)
+    cluster.sandbox.check_command("cuckoo", "node", "drain", "store-3")
+    cluster.stop_node("store-3", signal.SIGTERM)
+    wait_until(lambda: cluster.get_node_states().get("store-3") == "down", "the lease's expiry")
+    wait_until(lambda: is_restart_allowed(cluster, "store-0"), "check-restart to pass")
+
+
+def test_take_returns_from_quarantined_files(cluster, room):
+    """Follows docs/runbooks/store-disk-damaged.md."""
+    cluster.stop_node("store-2")
+    room.record_take()
+    cluster.stop_node("store-1")
+    shutil.rmtree(cluster.get_data_directory("store-1"))
+    restart_with_corrupt_index(cluster, "store-0")
+    for node_id in ("store-1", "store-2"):
+        cluster.start_node(node_id)
+    cluster.accept_losses(["store-0", "store-1"])
+    cluster.wait_for_nodes()
+    take_path = f"/v1/takes/{room.take_id}"
+    assert cluster.api.send_request("GET", f"{take_path}/frames").status != 200
+
+    (directory,) = cluster.get_data_directory("store-0").glob("damaged-*")
+    data_directory = cluster.get_data_directory("store-3")
+    shutil.copytree(directory, data_directory / "takes-v1")
+    for name in ("repair-index", "readmit-disk"):
+        (data_directory / name).touch()
+    cluster.start_node("store-3")
+    wait_until(lambda: cluster.api.send_request("GET", f"{take_path}/frames").status == 200,
+               "the take's frames")
+    assert count_frames(cluster.api.call("GET", take_path)) == FRAME_RATE

@@ -10,6 +10,7 @@
 #include "emulation/virtual_member.h"
 #include "harness/load/fault_injector.h"
 #include "protocol/capture.h"
+#include "tests/known_issue.h"
 #include "tests/upload/upload_fixture.h"
 
 namespace cuckoo::test {
@@ -350,6 +351,14 @@ TEST_F(UnwitnessedRestoreTest, CopiedDirectoryIsReportedToEveryCursor) {
   EXPECT_EQ(count_unverified_history_events(early_cursor_), 1);
   EXPECT_TRUE(world.wait_for(backend.list_events(late_cursor_, 0)).has_error(ErrorCode::kConflict));
   EXPECT_EQ(count_unverified_history_events(get_cursor()), 0);
+}
+
+TEST_F(UnwitnessedRestoreTest, CopiedDirectoryUndoesNoAcknowledgedCommand) {
+  apply_command(pb::COMMAND_CLOSE);
+  restore_etcd({kCoordinator, kMixer});
+  start_nodes({kCoordinator, kMixer, kStore});
+  const auto room = world.wait_for(backend.get_room(take_id.room_id));
+  EXPECT_KNOWN_ISSUE("LOSS-223", EXPECT_TRUE(!room || room->is_closed()));
 }
 
 TEST_F(RestoredEtcdTest, BackupFromJustBeforeAnErasureIsNoticed) {

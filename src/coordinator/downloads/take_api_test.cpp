@@ -293,6 +293,18 @@ TEST_F(TakeApiTest, DeletedTakeIsNotFound) {
   EXPECT_EQ(call_api<api::TakePage>("GET", room_path + "/takes")->takes_size(), 0);
 }
 
+TEST_F(TakeApiTest, TakeSaysThatItsMissingFramesMayBeOnAStoreThatCannotReadThem) {
+  finish_take(1);
+  EXPECT_FALSE(call_api<api::Take>("GET", get_take_path(1))->has_unreachable_frames());
+  cluster.append_range({kRoomId, 2}, 0, 10);
+  cluster.run_for(1s);
+  cluster.stores[0].disk.set_read_errors(true);
+  for (const size_t index : {1, 2}) ASSERT_TRUE(cluster.stores[index].disk.truncate_blobs(1));
+  cluster.wait_for(cluster.start_seal(store::make_description({kRoomId, 2}, 10)));
+  set_open_takes({});
+  EXPECT_TRUE(call_api<api::Take>("GET", get_take_path(2))->has_unreachable_frames());
+}
+
 TEST_F(TakeApiTest, UnreachableStoresAreNotReportedAsAMissingTake) {
   finish_take(1);
   for (size_t index = 0; index < 3; ++index) cluster.kill_store(index);
