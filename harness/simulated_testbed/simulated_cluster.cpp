@@ -90,7 +90,7 @@ Result<load::ClusterAccess> SimulatedCluster::start_nodes() {
   return access;
 }
 
-void SimulatedCluster::start_node(NodeRef node, const std::string& accepted_loss_id) {
+void SimulatedCluster::start_node(NodeRef node, store::StoreOptions store_options) {
   constexpr std::array kRoles{pb::NODE_ROLE_MIXER, pb::NODE_ROLE_STORE, pb::NODE_ROLE_COORDINATOR};
   pb::NodeRecord record;
   record.set_id(node.get_id());
@@ -106,10 +106,9 @@ void SimulatedCluster::start_node(NodeRef node, const std::string& accepted_loss
     start_mixer(server);
   } else if (node.role == Role::kStore) {
     server.chunk_store = machine.disk.open_chunk_store(server.node.process);
-    server.store = store::create_store_node(environment, server.directory, *server.chunk_store,
-                                            {.scrub_interval = kScrubInterval,
-                                             .accepts_data_loss = !accepted_loss_id.empty(),
-                                             .accepted_loss_id = accepted_loss_id});
+    store_options.scrub_interval = kScrubInterval;
+    server.store =
+        store::create_store_node(environment, server.directory, *server.chunk_store, store_options);
   } else {
     simulation_.etcd.restart_member(node.index);
     coordinator::CoordinatorOptions options{.cluster_secret = kClusterSecret,
@@ -237,9 +236,15 @@ Detached SimulatedCluster::accept_losses() {
           is_running && machine.server->store ? machine.server->store->get_loss_id() : "";
       if (loss_id != std::exchange(previous_ids[node], loss_id) || loss_id.empty()) continue;
       end_node(node, &Process::exit);
-      start_node(node, loss_id);
+      start_node(node, {.accepts_data_loss = true, .accepted_loss_id = loss_id});
     }
   }
+}
+
+void SimulatedCluster::retire_former_disks() {
+  const NodeRef node{Role::kStore, 0};
+  end_node(node, &Process::exit);
+  start_node(node, {.retires_former_disks = true});
 }
 
 Status SimulatedCluster::damage_disk(FaultAction action, Machine& machine) {

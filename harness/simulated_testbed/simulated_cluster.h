@@ -6,6 +6,7 @@
 #include "harness/simulator/bucket.h"
 #include "harness/simulator/simulation.h"
 #include "mixer/mixer.h"
+#include "store/replica/store_node.h"
 
 namespace cuckoo::simulator {
 
@@ -46,6 +47,8 @@ class SimulatedCluster final : public load::Cluster {
   /// Repeats `cuckoo cluster recover` with the stores that run, until it succeeds. A wipe of all
   /// etcd members calls it.
   Future<> recover_cluster();
+  /// Restarts the first store with the file retire-former-disks.
+  void retire_former_disks();
 
   Future<Result<http::Response>> send_http_request(Process& client, const std::string& origin,
                                                    http::Request request, Duration timeout);
@@ -62,7 +65,7 @@ class SimulatedCluster final : public load::Cluster {
     const workload::Fault* steal_fault = nullptr;
   };
 
-  void start_node(load::NodeRef node, const std::string& accepted_loss_id = "");
+  void start_node(load::NodeRef node, store::StoreOptions store_options = {});
   /// From now on, acts as an operator who accepts the loss of each store that has a loss id.
   Detached accept_losses();
   void start_mixer(Server& server);

@@ -230,6 +230,7 @@ TEST_F(SaveFenceTest, FenceSurvivesRestartsAndARollback) {
   stores.kill_store(0);
   stores.stores[0].disk.restore_image(old_image);
   for (const size_t index : {0, 1, 2}) stores.start_store(index);
+  stores.accept_loss(0);
   cluster.run_for(10s);
   expect_capture_end(mute);
 }
@@ -557,7 +558,7 @@ TEST_F(SaveFenceTest, LastMixerSavesWithoutEtcdAndOneStore) {
   EXPECT_TRUE(is_saving(ana));
 }
 
-TEST_F(SaveFenceTest, PrimarySavesWithoutEtcdAfterBothStandbysCrashAndTwoStoresRestart) {
+TEST_F(SaveFenceTest, PrimarySavesWithoutEtcdAfterBothStandbysCrashAndTwoStoresRestartInTurn) {
   const std::array standbys = {&cluster.get_placed_mixer(kRoom, 1),
                                &cluster.get_placed_mixer(kRoom, 2)};
   add_cut(mixer_hosts, etcd_hosts);
@@ -565,9 +566,11 @@ TEST_F(SaveFenceTest, PrimarySavesWithoutEtcdAfterBothStandbysCrashAndTwoStoresR
   for (MixerHost* standby : standbys) standby->node.process.kill();
   cluster.run_for(3s);
   EXPECT_TRUE(is_saving(ana));
-  for (const size_t index : {0, 1}) stores.start_store(index);
-  cluster.run_for(12s);
-  EXPECT_TRUE(is_saving(ana));
+  for (const size_t index : {0, 1}) {
+    stores.start_store(index);
+    cluster.run_for(6s);
+    EXPECT_TRUE(is_saving(ana));
+  }
 }
 
 }  // namespace

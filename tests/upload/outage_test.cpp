@@ -299,6 +299,9 @@ TEST_F(RestoredEtcdTest, NodesThatAllRestartedWaitForTheStoresAndThenForTheRecov
   world.wait_for(cluster.recover_cluster());
   world.run_for(10s);
   EXPECT_TRUE(world.wait_for(backend.list_rooms())->empty());
+  // The stores have restarted without reports, so the operator has accepted a loss.
+  cluster.retire_former_disks();
+  world.run_for(10s);
   EXPECT_TRUE(world.wait_for(backend.erase_user("cem"))->is_complete());
 }
 
