@@ -41,4 +41,5 @@ A take without a position was sealed by an earlier release, and so before every 
 Every change of a finished take's state makes one index lookup per user.
 
 **Not done.** The bucket has no copy of the records, so a cluster restored from it lacks them. That matters only if a take that was never archived then arrives from the lost cluster.
+If etcd and every disk are rolled back together, an incarnation's number can repeat, and a former disk's record is then ordered against the wrong history.
 A chunk that is corrupt on every replica cannot be rewritten, and does not keep an erasure incomplete.

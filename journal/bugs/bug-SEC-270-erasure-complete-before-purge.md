@@ -6,9 +6,9 @@
 
 **Cause.** The answer described the takes' states, and not the files. The placement map did not copy the keys of damaged stores that already existed.
 
-**Fix.** Every store of the map must [confirm its purge](../erasure-by-subject.md#the-answer), which the request starts at once. The map follows all keys of damaged stores.
+**Fix.** Every store of the map must [confirm its purge](../erasure-by-subject.md#the-answer), which the request starts at once. It does not while its index lacks the space for a purge. The map follows all keys of damaged stores.
 
-**Not covered.** The answer does not wait for traces without audio: the id's hash in a store's index, and its encrypted copies in etcd's log and in archived events, which last 48 hours or more.
+**Not covered.** The answer does not wait for traces without audio: the id's hash in a store's index until its next purge, which is batched because it rewrites up to 200 MB, and its encrypted copies in etcd's log and in archived events, which last 48 hours or more.
 
 **Cost.** One call to every store per erasure, one index key per user of a moved or deleted take for a few minutes, and one read of etcd a second. **An erasure is incomplete while a store is down.**
 

@@ -130,7 +130,7 @@ def test_complete_erasure_leaves_no_copy_of_takes_in_any_state(sandbox, new_clus
             assert content == api.call("GET", f"/v1/takes/{part[1]}/rendition?format=wav"), key
     recording.check_responses()
 
-    wait_until(lambda: sum("/revision-0000000001" in key for key in minio.list_keys()) == len(rooms),
+    wait_until(lambda: "".join(minio.list_keys()).count("/revision-0000000001") == len(rooms),
                "a copy of every take")
     for node_id in cluster.list_nodes():
         cluster.stop_node(node_id)

@@ -12,6 +12,7 @@
 #include "platform/files.h"
 #include "store/disk/database.h"
 #include "store/disk/retired_segments.h"
+#include "store/disk/zeroing_waiters.h"
 #include "store/replica/take_table.h"
 #include "tests/store/store_cluster.h"
 
@@ -676,6 +677,17 @@ TEST_F(ClosedSegment, RetiredBlobsAreErasedLaterEvenAfterARestart) {
   retire_take(1);
   EXPECT_LE(reclaim_space(0), 3);
   EXPECT_FALSE(fs::exists(segment_path));
+}
+
+TEST_F(ClosedSegment, ZeroingIsNotConfirmedWhileTheIndexLacksSpaceForItsPurge) {
+  run_write([](DiskTransaction& transaction) { transaction.purge_records("uab"); });
+  ZeroingWaiters waiters;
+  waiters.add_entries({{RetiredBlobs::kIgnore}});
+  std::vector<ZeroingWaiters::Entry> finished;
+  ASSERT_TRUE(waiters.erase_dead_extents(*database, 200 << 20, finished));
+  EXPECT_EQ(finished.size(), 0);
+  ASSERT_TRUE(waiters.erase_dead_extents(*database, 300 << 20, finished));
+  EXPECT_EQ(finished.size(), 1);
 }
 
 TEST_F(ClosedSegment, ErasingAllItsBlobsSparesACommitThatIsNotIndexedYet) {

@@ -1,6 +1,7 @@
 #include <fmt/core.h>
 
 #include "cluster/keys.h"
+#include "harness/load/fault_injector.h"
 #include "protocol/packet_type.h"
 #include "tests/upload/upload_fixture.h"
 
@@ -53,6 +54,38 @@ class ErasureTest : public UploadFixture {
 
   const std::string cursor = world.wait_for(backend.list_events("", 0))->cursor();
 };
+
+TEST_F(ErasureTest, CoversATakeThatOnlyFrozenMixersKnew) {
+  ASSERT_EQ(join_room(create_ticket(kErasedUserId)).status, 200);
+  ASSERT_EQ(join_room(create_ticket("other-user")).status, 200);
+  std::vector<load::NodeRef> mixers;
+  simulator::Network::HostSet mixer_hosts;
+  simulator::Network::HostSet store_hosts;
+  for (const load::NodeRef& node : load::list_nodes({})) {
+    if (node.role == load::Role::kStore) store_hosts.insert(node.get_id());
+    if (node.role != load::Role::kMixer) continue;
+    mixers.push_back(node);
+    mixer_hosts.insert(node.get_id());
+  }
+  const auto partition = simulation.network.add_partition(mixer_hosts, store_hosts);
+  world.run_for(10s);
+  start_take();
+  world.run_for(1s);
+  const workload::Fault pause{.action = workload::FaultAction::kPause};
+  ASSERT_TRUE(cluster.apply_fault(pause, mixers));
+  simulation.etcd.lose_all_data();
+  world.wait_for(cluster.recover_cluster());
+  world.run_for(20s);
+  ASSERT_TRUE(is_complete(erase_user(0)));
+
+  simulation.network.heal_partition(partition);
+  ASSERT_TRUE(cluster.undo_fault(pause, mixers));
+  world.run_for(2min);
+  const std::string take =
+      call_coordinator(0, {"GET", "/v1/takes/" + format_take_id(take_id)}).body;
+  EXPECT_THAT(take, HasSubstr("other-user"));
+  EXPECT_THAT(take, Not(HasSubstr(kErasedUserId)));
+}
 
 TEST_F(ErasureTest, IsIncompleteOnAnIndexerThatHasNotYetSeenTheSeat) {
   const std::string ticket = create_ticket(kErasedUserId);

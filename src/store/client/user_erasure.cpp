@@ -155,10 +155,9 @@ Future<RemainingCopies> find_unpurged_stores(TakeCatalog& catalog, std::string u
     const std::string& node_id = map->stores(index).node_id();
     copies.push_back(
         {CopyLocation::kStore,
-         response
-             ? fmt::format("store {} has yet to purge the user's audio from its files", node_id)
-             : fmt::format("store {} can have the user's audio, and does not answer: {}", node_id,
-                           response.error().message)});
+         response ? fmt::format("store {} has yet to purge the user's data from its files", node_id)
+                  : fmt::format("store {} can have the user's audio, and does not answer: {}",
+                                node_id, response.error().message)});
   }
   co_return copies;
 }

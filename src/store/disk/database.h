@@ -35,6 +35,9 @@ class Database {
   rocksdb::Status purge_records(uint64_t free_bytes, std::atomic<bool>& is_canceled) {
     return index_.purge_records(free_bytes, is_canceled);
   }
+  bool is_index_purge_blocked(uint64_t free_bytes) {
+    return is_purge_blocked(index_.get_instance(), free_bytes);
+  }
   /// For the thread that erases. See Compactor::plan_step().
   ChunkStore::WriteJob plan_compaction_step(uint64_t free_bytes);
 

@@ -43,6 +43,23 @@ rocksdb::Status read_optional_value(rocksdb::DB& index, const std::string& key,
   return status.IsNotFound() ? rocksdb::Status() : status;
 }
 
+struct PurgeCost {
+  uint64_t range_bytes = 0;
+  uint64_t selective_bytes = 0;
+
+  [[nodiscard]] bool fits_in(uint64_t free_bytes) const {
+    return free_bytes >= std::min(range_bytes, selective_bytes) + kPurgeSlackBytes;
+  }
+};
+
+rocksdb::Status estimate_purge_cost(rocksdb::DB& index, const PurgeRequests& requests,
+                                    PurgeCost& cost) {
+  cost.selective_bytes =
+      requests.contains("") ? UINT64_MAX : requests.size() * kBytesPerPurgeRequest;
+  const rocksdb::Range range(kFirstUserRecordKey, kEndUserRecordKey);
+  return index.GetApproximateSizes(&range, 1, &cost.range_bytes);
+}
+
 /// Keeps a request that a later commit has repeated.
 rocksdb::Status delete_purge_requests(rocksdb::DB& index, const PurgeRequests& requests) {
   PurgeRequests newest_requests;
@@ -170,6 +187,14 @@ std::string make_purge_request_key(std::string_view prefix) {
   return std::string(kPurgeRequestPrefix).append(prefix);
 }
 
+bool is_purge_blocked(rocksdb::DB& index, uint64_t free_bytes) {
+  PurgeRequests requests;
+  if (!read_purge_requests(index, requests).ok()) return true;
+  PurgeCost cost;
+  return !requests.empty() &&
+         !(estimate_purge_cost(index, requests, cost).ok() && cost.fits_in(free_bytes));
+}
+
 bool RecordPurger::CurrentValues::is_unchanged(const std::string& key) const {
   std::optional<std::string> value;
   return read_optional_value(index, key, value).ok() && value == values.at(key);
@@ -235,20 +260,17 @@ rocksdb::Status RecordPurger::purge_records(rocksdb::DB& index, const ChangeRunn
   PurgeRequests requests;
   rocksdb::Status status = read_purge_requests(index, requests);
   if (!status.ok() || requests.empty()) return status;
-  const rocksdb::Range range(kFirstUserRecordKey, kEndUserRecordKey);
-  uint64_t range_bytes = 0;
-  status = index.GetApproximateSizes(&range, 1, &range_bytes);
-  const uint64_t selective_bytes =
-      requests.contains("") ? UINT64_MAX : requests.size() * kBytesPerPurgeRequest;
-  if (!status.ok() || free_bytes < std::min(range_bytes, selective_bytes) + kPurgeSlackBytes)
-    return status;
-  if (selective_bytes < range_bytes) {
+  PurgeCost cost;
+  status = estimate_purge_cost(index, requests, cost);
+  if (!status.ok() || !cost.fits_in(free_bytes)) return status;
+  if (cost.selective_bytes < cost.range_bytes) {
     status = purge_selectively(index, requests, is_canceled);
   } else {
     // This also deletes the write-ahead logs, which CompactRange() may leave.
     status = index.Flush({});
     if (status.ok())
-      status = compact_range(index, range.start.ToString(), range.limit.ToString(), is_canceled);
+      status = compact_range(index, std::string(kFirstUserRecordKey),
+                             std::string(kEndUserRecordKey), is_canceled);
   }
   if (status.ok()) status = change_index([&] { return delete_purge_requests(index, requests); });
   // The index's manifest lists the compaction's input tables until the next change.

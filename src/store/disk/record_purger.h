@@ -15,6 +15,8 @@ using RecordValues = std::map<std::string, std::optional<std::string>, std::less
 /// The record that stands for DiskTransaction::purge_records(prefix) until that is carried out.
 /// Each commit must give it another value.
 std::string make_purge_request_key(std::string_view prefix);
+/// True if `index` has a purge request that `free_bytes` is too little for, or cannot be read.
+bool is_purge_blocked(rocksdb::DB& index, uint64_t free_bytes);
 
 /// Removes deleted keys and superseded values from the index's files. It rewrites only the tables
 /// around the requested prefixes, unless all tables of user records are fewer bytes.

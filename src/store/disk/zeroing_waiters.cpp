@@ -26,7 +26,8 @@ Result<bool> ZeroingWaiters::erase_dead_extents(Database& database, uint64_t fre
     is_retirement_due |= waiter.entry.job == RetiredBlobs::kZeroNow && !waiter.segment_ids->empty();
   }
   const Result<bool> has_erased = database.erase_dead_extents(free_bytes, is_retirement_due);
-  if (!database.is_erasure_queue_empty()) return has_erased;
+  if (!database.is_erasure_queue_empty() || database.is_index_purge_blocked(free_bytes))
+    return has_erased;
   std::erase_if(waiters_, [&](const Waiter& waiter) {
     if (waiter.segment_ids->empty()) finished.push_back(waiter.entry);
     return waiter.segment_ids->empty();
