@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/log.h"
 #include "base/text.h"
 #include "cluster/keys.h"
 #include "protocol/packet_cipher.h"
@@ -28,6 +29,14 @@ PacketCipher derive_value_cipher(const protocol::Key& secret, std::string key, B
   return PacketCipher(protocol::compute_hmac(
       secret, "cuckoo etcd value 1", {envelope.first(kEnvelopeHeaderBytes), as_byte_span(key)}));
 }
+
+Error make_decryption_error(const std::string& key) {
+  return {ErrorCode::kUnavailable,
+          "no secret in cluster_secret_file decrypts the etcd key " + quote_text(key)};
+}
+
+/// The event feed keeps track of the keys that it cannot read, and goes on after them.
+bool tolerates_unreadable_value(const std::string& key) { return key.starts_with(kEventPrefix); }
 
 }  // namespace
 
@@ -71,24 +80,42 @@ bool EncryptingStore::decrypt_entry(KeyValue& entry) const {
 Future<Result<KeyValue>> EncryptingStore::get(std::string key) {
   Result<KeyValue> entry = co_await store_.get(key);
   if (!entry || decrypt_entry(*entry)) co_return std::move(entry);
-  co_return Error{ErrorCode::kUnavailable,
-                  "no secret in cluster_secret_file decrypts the etcd key " + quote_text(key)};
+  co_return make_decryption_error(key);
 }
 
 Future<Result<RangePage>> EncryptingStore::get_range(RangeRequest request) {
   Result<RangePage> page = co_await store_.get_range(request);
   if (!page) co_return page.error();
-  for (KeyValue& entry : page->entries) decrypt_entry(entry);
+  for (KeyValue& entry : page->entries) {
+    if (decrypt_entry(entry) || tolerates_unreadable_value(entry.key)) continue;
+    const Error error = make_decryption_error(entry.key);
+    log_error("{}", error.message);
+    co_return error;
+  }
   co_return std::move(page);
 }
 
 Future<Error> EncryptingStore::watch(std::string prefix, Revision after_revision,
                                      WatchHandler handler) {
-  return store_.watch(std::move(prefix), after_revision,
-                      [this, handler = std::move(handler)](std::vector<WatchEvent> events) {
-                        for (WatchEvent& event : events) decrypt_entry(event.entry);
-                        handler(events);
-                      });
+  const Promise<Error> end;
+  const auto decrypt_events = [this, end, handler = std::move(handler),
+                               has_failed =
+                                   std::make_shared<bool>()](std::vector<WatchEvent> events) {
+    if (*has_failed) return;
+    for (WatchEvent& event : events) {
+      *has_failed = !decrypt_entry(event.entry) && !tolerates_unreadable_value(event.entry.key);
+      // With kNotFound the reader lists the keys. A replay would leave one more idle watch each
+      // time.
+      if (*has_failed)
+        return end.resolve(
+            Error{ErrorCode::kNotFound, make_decryption_error(event.entry.key).message});
+    }
+    handler(events);
+  };
+  store_.watch(std::move(prefix), after_revision, decrypt_events).then([end](Error error) {
+    end.resolve(std::move(error));
+  });
+  return end.get_future();
 }
 
 }  // namespace cuckoo::cluster

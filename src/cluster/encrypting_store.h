@@ -18,9 +18,10 @@ class EncryptingStore final : public KeyValueStore {
         secrets_(std::move(secrets)),
         prefixes_(std::move(prefixes)) {}
 
-  /// Fails with kUnavailable if no secret decrypts the value.
+  /// These three fail at a value that no secret decrypts, because a reader that
+  /// skipped it would answer as if the key were absent. Listings and watches pass on those of the
+  /// event feed encrypted, which is no valid protobuf message.
   Future<Result<KeyValue>> get(std::string key) override;
-  /// These two pass on such a value encrypted, which is no valid protobuf message.
   Future<Result<RangePage>> get_range(RangeRequest request) override;
   Future<Error> watch(std::string prefix, Revision after_revision, WatchHandler handler) override;
 

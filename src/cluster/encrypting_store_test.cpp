@@ -63,6 +63,22 @@ TEST_F(EncryptingStoreTest, NeedsTheWritersSecretAmongItsOwn) {
   EXPECT_THAT(world.wait_for(store.get("a/0")).error().message, HasSubstr("cluster_secret_file"));
 }
 
+TEST_F(EncryptingStoreTest, ListingAndWatchFailAtAValueOfAnotherSecret) {
+  std::vector<std::string> watched_keys;
+  auto watch = store.watch("a/", 0, [&](const auto& events) {
+    for (const WatchEvent& event : events) watched_keys.push_back(event.entry.key);
+  });
+  EncryptingStore rotated_store = make_store({{2}, {1}});
+  put_value(store, "a/0", "value");
+  world.run_for(1s);
+  put_value(rotated_store, "a/1", "value");
+  put_value(store, "a/2", "value");
+  EXPECT_THAT(world.wait_for(std::move(watch)).message, HasSubstr("cluster_secret_file"));
+  world.run_for(1s);
+  EXPECT_THAT(watched_keys, testing::ElementsAre("a/0"));
+  EXPECT_TRUE(world.wait_for(store.get_range({.prefix = "a/"})).has_error(ErrorCode::kUnavailable));
+}
+
 TEST_F(EncryptingStoreTest, RefusesAMovedTruncatedOrAlteredValue) {
   put_value(store, "a/0", "value");
   const std::string envelope = get_stored_value("a/0");

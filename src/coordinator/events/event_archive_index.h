@@ -34,6 +34,7 @@ class EventArchiveIndex {
   [[nodiscard]] std::optional<cluster::Transaction> plan_maintenance(WallTime min_time) const;
 
   static cluster::Transaction::Put make_entry(const pb::EventArchiveEntry& entry, Random& random);
+  [[nodiscard]] bool has_unreadable_key() const { return !unreadable_keys_.empty(); }
 
  private:
   struct Entry {

@@ -32,6 +32,12 @@ Future<Status> EventEraser::erase_users(std::set<std::string> user_ids) {
   for (cluster::Revision last_revision = 0; environment_.scheduler.now() < deadline;) {
     const Status status = co_await mirror_.await_watch(IndexBarrier::Scope::kAllWrites);
     if (!status) co_return status;
+    if (mirror_.get_log().has_unreadable_key() ||
+        mirror_.get_archive_index().has_unreadable_key()) {
+      co_return Error{ErrorCode::kUnavailable,
+                      "etcd has events that may name the user, and that are malformed or that no "
+                      "secret in cluster_secret_file decrypts"};
+    }
     if (last_revision == 0) last_revision = mirror_.get_end_revision();
     std::vector<cluster::Transaction> rewrites =
         mirror_.get_log().plan_erasure(user_ids, last_revision, kMaxConcurrentErasureRewrites);

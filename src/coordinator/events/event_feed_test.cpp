@@ -306,6 +306,7 @@ TEST_F(StoredEventsTest, EventsThatNoSecretDecryptsAreAConflictAndAreNotDeleted)
   add_event("ana");
   restart_nodes({{2}});
   EXPECT_TRUE(list_user_ids(0).has_error(ErrorCode::kConflict));
+  EXPECT_FALSE(world_.wait_for(nodes_[0]->feed.erase_user("ana")));
   restart_nodes({{1}});
   EXPECT_THAT(*list_user_ids(0), ElementsAre("ana"));
 }

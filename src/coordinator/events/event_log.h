@@ -42,6 +42,7 @@ class EventLog {
 
   /// The log has every event after this revision.
   [[nodiscard]] cluster::Revision get_start_revision() const;
+  [[nodiscard]] bool has_unreadable_key() const { return !unreadable_keys_.empty(); }
   [[nodiscard]] size_t get_event_count() const { return event_count_; }
   [[nodiscard]] bool has_events_after(cluster::Revision revision) const {
     return !batches_.empty() && batches_.rbegin()->first.first > revision;
