@@ -1200,7 +1200,7 @@ components:
       properties:
         take_id: {type: string}
         state: {$ref: "#/components/schemas/TakeState"}
-        started_unix_ms: {type: integer, format: int64}
+        started_unix_ms: {type: integer, format: int64, description: "0 means unknown: the take lost its room with etcd's data, and is not sealed yet."}
         song: {$ref: "#/components/schemas/Song"}
         frame_count: {type: integer, description: "The duration in frames of 20 ms, once the take is finished."}
         singers: {type: array, items: {$ref: "#/components/schemas/TakeSinger"}}
@@ -1236,6 +1236,10 @@ components:
         member: {$ref: "#/components/schemas/Member"}
         member_key: {type: string, contentEncoding: base64}
         upload_token: {type: string}
+        capture_proofs:
+          type: array
+          items: {type: string, contentEncoding: base64}
+          description: A signed capture proof for each open take in which the member may sing. See protocol.md.
         tick: {type: integer, description: The room clock when the mixer answered.}
         recent_events: {type: array, items: {$ref: "#/components/schemas/RoomEvent"}}
     UploadResponse:

@@ -15,6 +15,8 @@
 
 The options were compared by reading nginx's documentation; only the last was run. The upstreams also have `max_fails=0`.
 
+An existing test then showed an older fault of repeated attempts: a join's second attempt had the first one's `room_time_ns`, so a lost room could get a clock that was 400 ms late. The coordinator now adds `Elapsed-Ms` (`RoomRouterTest.JoinRecoversALostRoomWithTheAdvancedRoomClock`).
+
 **Cost.** A client whose one URL is a coordinator's own also makes up to three attempts. An installed nginx file must be replaced. A backend or a library of release 0.2.0 still has to retry by itself.
 
 **Tests.** `tests/regression/test_proxy_faults.py`, with three coordinators.

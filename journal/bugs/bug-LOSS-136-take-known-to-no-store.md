@@ -1,4 +1,4 @@
-# LOSS-136: a take that no store knows is lost with its mixers and etcd (fixed with one reachable store, open with none)
+# LOSS-136: a take that no store knows was lost with its mixers and etcd (fixed)
 
 **Found by.** `run_outage.py group-waits all-mixers etcd-lost`, seed 440307, in 1 of 16 takes.
 
@@ -37,3 +37,11 @@ So it is a known issue and no limit: the third reason above is a promise of avai
 The last costs no availability, and is the one to build.
 
 **Tests.** `test_take_without_a_store_quorum_outlasts_its_mixers_and_etcd`, whose case `no_store` is the expected failure, and `test_app_is_told_of_a_take_that_no_server_knows_and_keeps_its_frames`.
+
+## Outcome
+
+The last option is built, as [capture proofs](../final-refusals.md). The first upload creates the take, and the stores seal it as any orphaned one.
+
+The case `no_store` now passes. It no longer reads the take before the app's upload, because nothing else can make it known.
+`test_app_is_told_of_a_take_that_no_server_knows_and_keeps_its_frames` asserted the bug, and `test_spool_of_an_ended_app_saves_a_take_that_no_server_knows` replaces it.
+The simulated tests are `UnheardTakeTest.UploadsCreateATakeThatNoStoreKnows`, and in `FinalRefusalTest` those on forged proofs, mutes and erasures.

@@ -94,7 +94,7 @@ class CoordinatorService final : public Coordinator {
                        bucket_guard_.get_erasable_store(), kept_file_cleaner_),
         song_api_(environment.random, bucket_guard_.get_store(), download_api_, member_reader_),
         upload_api_(environment.scheduler, confirmation_, take_reader_, *store_, room_router_,
-                    options.max_overrun),
+                    authenticator_, options.max_overrun),
         api_router_(environment.scheduler, authenticator_, environment.etcd_guard, confirmation_) {
     cluster_api_.add_routes(api_router_);
     room_api_.add_routes(api_router_);

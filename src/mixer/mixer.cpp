@@ -1,4 +1,5 @@
 #include "mixer/mixer.h"
+#include "mixer/commands/command_rules.h"
 
 #include <fmt/format.h>
 
@@ -239,8 +240,13 @@ class MixerNode final : public Mixer {
       });
     });
     transport.set_handler<pb::RoomStatusRequest>([this](const pb::RoomStatusRequest& request) {
-      return call_room<pb::RoomStatus>(request.room_id(), [](const RoomController& room) {
-        return make_ready_future(room.get_status());
+      return call_room<pb::RoomStatus>(request.room_id(), [&](const RoomController& room) {
+        Result<pb::RoomStatus> status = room.get_status();
+        if (status && request.has_reader()) {
+          const Status permission = check_seated_member(room.get_record(), request.reader());
+          if (!permission) status = permission.error();
+        }
+        return make_ready_future(std::move(status));
       });
     });
   }

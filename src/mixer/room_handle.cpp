@@ -2,6 +2,8 @@
 
 #include <boost/container/small_vector.hpp>
 #include <cmath>
+#include "protocol/capture.h"
+#include "protocol/capture_proof.h"
 
 #include "protocol/room_state.h"
 #include "protocol/wire.h"
@@ -20,6 +22,17 @@ std::vector<protocol::CapturePermit> list_permits(const pb::RoomRecord& record,
       permits.emplace_back(take, *participant, member.instance_id());
   }
   return permits;
+}
+
+/// A song plays on until its announced stop, and talk until the members can have heard of the
+/// close.
+Tick get_closed_tick(const pb::RoomRecord& record) {
+  Tick tick = record.state().segments().rbegin()->start_tick();
+  for (const pb::RoomEvent& event : record.recent_events()) {
+    if (event.command().kind() == pb::COMMAND_CLOSE)
+      tick = std::max(tick, event.tick() + protocol::kCaptureSkewTicks);
+  }
+  return tick;
 }
 
 }  // namespace
@@ -45,14 +58,18 @@ void RoomHandle::publish_record(const pb::RoomRecord& record) {
   if (std::ranges::any_of(record.recent_events(), is_new_erasure)) announcements_ = {};
   for (const pb::RoomEvent& event : record.recent_events()) {
     if (event.sequence() <= announcements_.get_last_sequence()) continue;
+    const protocol::Key& secret = context_.options.cluster_secret;
+    pb::RoomEvent announced_event = event;
+    protocol::attach_capture_proof(secret, record, announced_event);
     announcements_.append(
         event.sequence(),
-        protocol::write_announcement(context_.options.cluster_secret, state.room_id(), event));
+        protocol::write_announcement(secret, state.room_id(), std::move(announced_event)));
   }
   auto view = std::make_shared<RoomView>();
   view->sequence = state.sequence();
   view->epoch = state.placement().epoch();
   view->codec_profile = state.settings().codec_profile();
+  if (state.is_closed()) view->closed_tick = get_closed_tick(record);
   view->announcements = announcements_;
   view->timeline = protocol::make_timeline(state);
   for (const pb::Member& member : state.members()) {

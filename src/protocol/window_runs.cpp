@@ -34,7 +34,7 @@ std::vector<WindowRun> list_allowed_runs(const pb::CaptureWindow& window) {
     allow_ticks(tick, gap_tick);
     tick = gap_tick + window.gap_tick_counts(index + 1);
   }
-  allow_ticks(tick, INT64_MAX);
+  allow_ticks(tick, window.has_end_tick() ? window.end_tick() : INT64_MAX);
   return allowed_runs;
 }
 

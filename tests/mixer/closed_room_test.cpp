@@ -26,5 +26,26 @@ TEST(ClosedRoomTest, NobodyIsHeardWhileTheLastTakeWaitsForASinger) {
   EXPECT_EQ(cluster.saved_stamps[first.session->get_member().id()], first.recorded_stamps);
 }
 
+TEST(ClosedRoomTest, MemberWhoTalksOnAfterTheCloseIsNotHeard) {
+  constexpr RoomId kRoom = 1;
+  MixerCluster cluster;
+  ASSERT_TRUE(cluster.create_room(kRoom, 3));
+  const TestSinger& listener = cluster.add_singer(kRoom, "listener");
+  TestSinger& talker = cluster.add_singer(kRoom, "talker");
+  TestSinger& vanished = cluster.add_singer(kRoom, "vanished");
+  ASSERT_TRUE(cluster.apply_command(kRoom, make_command(pb::COMMAND_PLAY)));
+  cluster.run_for(2s);
+  vanished.node.process.kill();
+  ASSERT_TRUE(cluster.apply_command(kRoom, make_command(pb::COMMAND_STOP)));
+  cluster.run_for(2s);
+  talker.loses_media_downlink = true;
+  const auto close = cluster.apply_command(kRoom, make_command(pb::COMMAND_CLOSE));
+  ASSERT_TRUE(close);
+  cluster.run_for(500ms);
+  ASSERT_FALSE(talker.session->get_room_state().is_closed());
+  cluster.run_for(5s);
+  EXPECT_EQ(listener.heard_stamps.rbegin()->first, close->tick() + 14);
+}
+
 }  // namespace
 }  // namespace cuckoo::test

@@ -137,7 +137,8 @@ class CliTest(unittest.TestCase):
         self.assertEqual(export.returncode, 1)
 
     def test_export_retries_an_unavailable_take(self) -> None:
-        responses = [(503, "unavailable"), (404, "not_found")]
+        # One call makes three attempts at a single URL.
+        responses = [(503, "unavailable")] * 3 + [(404, "not_found")]
 
         class Handler(http.server.BaseHTTPRequestHandler):
             def do_GET(self) -> None:

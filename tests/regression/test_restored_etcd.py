@@ -117,7 +117,7 @@ def test_maintenance_and_restarts_of_etcd_are_not_taken_for_a_restore(new_cluste
     assert room.send_command("close")["sequence"] > 0
 
 
-def lose_take_that_began_without_stores(cluster, room, app, down_count):
+def lose_take_that_began_without_stores(cluster, room, app, down_count, before_loss=lambda: None):
     """Stops down_count stores and starts a take. Then loses the mixers and etcd, and recovers."""
     store_ids = cluster.list_nodes("store")
     for node_id in store_ids[:down_count]:
@@ -131,6 +131,7 @@ def lose_take_that_began_without_stores(cluster, room, app, down_count):
                "every mixer to notice the outage")
     room.start_take()
     app.wait_for_frames("unsaved", 2 * FRAME_RATE)
+    before_loss()
     node_ids = stop_nodes(cluster, "mixer", "etcd")
     shutil.rmtree(cluster.get_data_directory("etcd-0"))
     start_nodes(cluster, node_ids + store_ids[:down_count])
@@ -142,29 +143,31 @@ def lose_take_that_began_without_stores(cluster, room, app, down_count):
 
 @pytest.mark.parametrize("down_count", [
     pytest.param(2, id="one_store"),
-    pytest.param(3, id="no_store", marks=pytest.mark.known_issue("LOSS-136")),
+    pytest.param(3, id="no_store"),
 ])
 def test_take_without_a_store_quorum_outlasts_its_mixers_and_etcd(
         cluster, room, device, down_count):
     app = device.join_room(room)
     lose_take_that_began_without_stores(cluster, room, app, down_count)
-    assert cluster.api.get_final_response("GET", f"/v1/takes/{room.take_id}").status == 200
+    if down_count < 3:  # Otherwise only the app's upload makes the take known.
+        assert cluster.api.get_final_response("GET", f"/v1/takes/{room.take_id}").status == 200
     status = app.leave_room()
     assert status["result"] == "OK" and status["saved_frame_count"] >= 2 * FRAME_RATE
     wait_until(lambda: count_frames(room.wait_for_take()) == status["saved_frame_count"],
                "a revision with every frame")
 
 
-def test_app_is_told_of_a_take_that_no_server_knows_and_keeps_its_frames(cluster, room, device):
+def test_spool_of_an_ended_app_saves_a_take_that_no_server_knows(cluster, room, device):
     app = device.join_room(room)
-    lose_take_that_began_without_stores(cluster, room, app, down_count=3)
-    cause = f"no store knows take {room.take_id}"
-    wait_until(lambda: app.get_status() and cause in app.process.log_path.read_text(),
-               "an event with the cause")
-    frame_count = app.get_status()["unsaved_frame_count"]
-    assert frame_count >= 2 * FRAME_RATE
-    app.send_request("destroy")
-    outcome = app.upload_spool(timeout_ms=5000)
-    assert (outcome["result"], outcome["unsaved_frame_count"]) == ("UNAVAILABLE", frame_count)
-    assert outcome["abandoned_frame_count"] == 0
-    assert app.process.log_path.read_text().count(cause) == 2
+    frame_counts = []
+
+    def end_app():
+        frame_counts.append(device.sing_offline(app, duration_s=1))
+        app.send_request("destroy")
+
+    lose_take_that_began_without_stores(cluster, room, app, 3, end_app)
+    assert cluster.api.get_final_response("GET", f"/v1/takes/{room.take_id}").status == 404
+    device.go_online()
+    outcome = app.upload_spool()
+    assert (outcome["result"], outcome["abandoned_frame_count"]) == ("OK", 0)
+    assert count_frames(room.wait_for_take()) == frame_counts[0] >= 3 * FRAME_RATE

@@ -560,6 +560,55 @@ TEST_F(OutageTest, LossOfEtcdLosesNoFrameOfAnOnlineOrOfflineSinger) {
   expect_whole_stem(take, ben, 9s);
 }
 
+/// The stores hear nothing from the mixers, which are then lost together with etcd's data.
+class UnheardTakeTest : public OutageTest {
+ protected:
+  void cut_mixers_from_stores() {
+    simulation.network.add_partition({"mixer-0", "mixer-1", "mixer-2"},
+                                     {"store-0", "store-1", "store-2"});
+  }
+
+  void lose_mixers_and_etcd() {
+    std::vector<load::NodeRef> mixers = load::list_nodes({});
+    std::erase_if(mixers, [](const auto& node) { return node.role != load::Role::kMixer; });
+    ASSERT_TRUE(cluster.apply_fault({}, mixers));
+    simulation.etcd.lose_all_data();
+    cluster.recover_cluster();
+    world.run_for(3min);
+  }
+};
+
+TEST_F(UnheardTakeTest, UploadsCreateATakeThatNoStoreKnows) {
+  cut_mixers_from_stores();
+  sing_for(3s);
+  seek_to(1000);
+  world.run_for(3s);
+  lose_mixers_and_etcd();
+  const api::Take take = read_finished_take();
+  EXPECT_TRUE(take.description().is_interrupted());
+  for (const Phone* phone : {&ana, &ben}) {
+    ASSERT_GT(phone->captured_payloads.size(), 250);
+    EXPECT_EQ(read_stem(phone->node.process.get_host()), phone->captured_payloads);
+    EXPECT_TRUE(get_participant(take, phone->node.process.get_host()).is_complete());
+  }
+}
+
+TEST_F(UnheardTakeTest, UnmuteThatNoStoreKnowsLosesNoFrame) {
+  sing_for(2s);
+  apply_command(pb::COMMAND_SET_MUTED, "ana", true);
+  world.run_for(2s);
+  cut_mixers_from_stores();
+  apply_command(pb::COMMAND_PAUSE);
+  world.run_for(5s);
+  apply_command(pb::COMMAND_SET_MUTED, "ana", false);
+  apply_command(pb::COMMAND_PLAY);
+  const size_t muted_count = ana.captured_payloads.size();
+  world.run_for(20s);
+  lose_mixers_and_etcd();
+  ASSERT_GT(ana.captured_payloads.size(), muted_count + 900);
+  EXPECT_EQ(read_stem("ana"), ana.captured_payloads);
+}
+
 /// The room has lost its mixers and its clock while both singers were offline.
 class SkippedClockTest : public OutageTest {
  protected:
@@ -929,6 +978,22 @@ TEST_F(OutageTest, UploadBeforeTheKilledRunsJoinCommitsDeclaresIt) {
   const api::Take take = read_finished_take();
   EXPECT_TRUE(get_participant(take, "di").is_complete());
   EXPECT_TRUE(get_participant(take, "cy").is_complete());
+}
+
+TEST_F(OutageTest, SingerWithAnExpiredTicketCatchesUpAfterMissingManyEvents) {
+  Phone& cy = add_phone("cy", 5s);
+  sing_for(6s);
+  cy.go_offline();
+  for (int count = 0; count < 70; ++count) {
+    apply_command(pb::COMMAND_SET_READY, "ana", count % 2 == 0);
+    world.run_for(500ms);
+  }
+  const uint32_t segment = seek_to(5000).sequence();
+  cy.go_online();
+  world.run_for(5s);
+  EXPECT_EQ(cy.captured_payloads.rbegin()->first.segment, segment);
+  apply_command(pb::COMMAND_STOP);
+  expect_whole_stem(read_finished_take(), cy, 10s);
 }
 
 TEST_F(OutageTest, LeaveWithAnExpiredTicketFreesTheSeat) {

@@ -12,6 +12,13 @@ namespace {
 /// 200 kbit/s.
 constexpr Duration kSlowUplinkTimePerByte = 40us;
 
+Future<Result<pb::JoinGrant>> store_upload_token(Future<Result<pb::JoinGrant>> reply,
+                                                 std::shared_ptr<std::string> upload_token) {
+  Result<pb::JoinGrant> grant = co_await reply;
+  if (grant) *upload_token = grant->upload_token();
+  co_return std::move(grant);
+}
+
 class HttpControlChannel final : public session::ControlChannel {
  public:
   explicit HttpControlChannel(CoordinatorPool pool) : pool_(std::move(pool)) {}
@@ -20,8 +27,13 @@ class HttpControlChannel final : public session::ControlChannel {
     instance_id_ = request.instance_id();
     request.set_protocol_version(protocol::kProtocolVersion);
     request.set_protocol_revision(protocol::kProtocolRevision);
-    return pool_.call_api<pb::JoinGrant>(make_post_request("/v1/member/join", request),
-                                         {.confirms_unauthenticated = true});
+    http::Request join = make_post_request("/v1/member/join", request);
+    // With it, a run that still has its seat resumes after its ticket has expired.
+    if (request.is_resumption() && !upload_token_->empty())
+      join.headers["upload-token"] = *upload_token_;
+    return store_upload_token(
+        pool_.call_api<pb::JoinGrant>(std::move(join), {.confirms_unauthenticated = true}),
+        upload_token_);
   }
 
   Future<Result<pb::RoomEvent>> send_command(pb::Command command) override {
@@ -55,6 +67,8 @@ class HttpControlChannel final : public session::ControlChannel {
   CoordinatorPool pool_;
   /// Of the last join request.
   uint64_t instance_id_ = 0;
+  /// Of the last grant. A pending join can outlive this object.
+  std::shared_ptr<std::string> upload_token_ = std::make_shared<std::string>();
 };
 
 }  // namespace

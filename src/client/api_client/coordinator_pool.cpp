@@ -126,7 +126,7 @@ class CoordinatorPool::Call : public std::enable_shared_from_this<Call> {
     if (error.code == ErrorCode::kUnavailable || error.code == ErrorCode::kUnknownOutcome) {
       // A proxy's error page is kUnknownOutcome, and says nothing about the credential.
       has_unavailable_response_ |= response && error.code == ErrorCode::kUnavailable;
-      may_have_effect_ |= error.code == ErrorCode::kUnknownOutcome;
+      may_have_effect_ |= error.code == ErrorCode::kUnknownOutcome && request_.method != "GET";
       error.message = fmt::format("{}: {}", pool_->origins[origin_index], error.message);
       if (!is_answered_) {
         if (response && error.code == ErrorCode::kUnknownOutcome && policy_.rejection_delay > 0s) {

@@ -35,7 +35,8 @@ class CoordinatorPoolTest : public testing::Test, public http::Client {
   }
 
   Result<http::Response> send_command(Duration time_limit = 6s) {
-    return world.wait_for(pool.send_request({}, {.requires_certain_rejection = true}), time_limit);
+    return world.wait_for(pool.send_request({"POST"}, {.requires_certain_rejection = true}),
+                          time_limit);
   }
 
   const http::Response rejection = api::make_error_response({ErrorCode::kConflict, "not playing"});
@@ -112,7 +113,8 @@ TEST_F(CoordinatorPoolTest, ShedCreationIsUnknownIfAnotherAttemptMayHaveSucceede
         {{500ms, shed}, ErrorCode::kRateLimited}}) {
     const CoordinatorPool new_pool(process, *this, {"a", "b"}, "key", 0);
     replies = {{"a", first_reply}, {"b", {1ms, shed}}};
-    const auto reply = world.wait_for(new_pool.send_request({}, {.rejection_delay = 980ms}), 1s);
+    const auto reply =
+        world.wait_for(new_pool.send_request({"POST"}, {.rejection_delay = 980ms}), 1s);
     EXPECT_EQ(reply.error().code, expected_code);
     world.run_for(5s);
   }

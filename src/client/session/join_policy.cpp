@@ -39,8 +39,12 @@ Duration JoinPolicy::get_first_backoff() const {
 bool JoinPolicy::has_lost_room() const {
   return get_primary_silence() > kRejoinTimeout || hears_no_mixer() ||
          media_.get_placement_monitor().is_primary_isolated(scheduler_.now()) ||
-         media_.get_links().get_newest_sequence() >
-             room_.get_state().sequence() + protocol::kRecentEventCount;
+         has_missed_too_many_events();
+}
+
+bool JoinPolicy::has_missed_too_many_events() const {
+  return media_.get_links().get_newest_sequence() >
+         room_.get_state().sequence() + protocol::kRecentEventCount;
 }
 
 Duration JoinPolicy::get_max_backoff(bool has_sent_leave) const {
@@ -59,9 +63,9 @@ Duration JoinPolicy::get_next_backoff(Duration backoff, bool has_sent_leave) con
 bool JoinPolicy::should_retry_join(const Error& error) const {
   const bool is_retriable = is_transient(error) || error.code == ErrorCode::kRateLimited ||
                             error.code == ErrorCode::kNoCapacity;
-  // A ticket that has expired since the join does not end a session whose link may recover.
+  // A credential that is no longer accepted does not end a session whose link may recover.
   if (room_.has_joined() && error.code == ErrorCode::kUnauthenticated) {
-    return get_primary_silence() < protocol::kMemberTimeout;
+    return get_primary_silence() < protocol::kMemberTimeout && !has_missed_too_many_events();
   }
   return is_retriable &&
          (room_.has_joined() || scheduler_.now() - creation_time_ < kFirstJoinTimeout);

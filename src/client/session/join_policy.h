@@ -32,6 +32,8 @@ class JoinPolicy {
  private:
   [[nodiscard]] bool hears_no_mixer() const;
   [[nodiscard]] bool has_lost_room() const;
+  /// Only a grant can then bring the member up to date.
+  [[nodiscard]] bool has_missed_too_many_events() const;
   [[nodiscard]] Duration get_max_backoff(bool has_sent_leave) const;
 
   const Scheduler& scheduler_;

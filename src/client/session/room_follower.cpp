@@ -15,6 +15,7 @@ void RoomFollower::apply_grant(const pb::JoinGrant& grant) {
   const bool has_same_key = std::exchange(member_key_, member_key) == member_key;
   listeners_.recorder.set_upload_token(grant.upload_token());
   if (was_joined) open_missed_takes(grant);
+  store_capture_proofs(grant);
   if (has_same_key) {
     for (const pb::RoomEvent& event : grant.recent_events()) apply_event(event);
     if (state_.sequence() >= grant.state().sequence())
@@ -29,9 +30,15 @@ void RoomFollower::apply_grant(const pb::JoinGrant& grant) {
   if (was_joined) member_.set_first_tick(0);
   listeners_.capture_gate.record_song_end(state_);
   listeners_.recorder.follow_state(state_, member_.id());
+  store_capture_proofs(grant);
   if (!has_same_key) listeners_.media.set_identity(member_, member_key);
   listeners_.media.update_placement(scheduler_.now(), random_);
   listeners_.observer.on_joined(state_, member_);
+}
+
+void RoomFollower::store_capture_proofs(const pb::JoinGrant& grant) {
+  for (const std::string& proof : grant.capture_proofs())
+    listeners_.recorder.store_capture_proof(proof, grant.member().user_id());
 }
 
 bool RoomFollower::may_have_missed_mute(const pb::JoinGrant& grant) const {
@@ -93,6 +100,7 @@ void RoomFollower::apply_event(const pb::RoomEvent& event) {
   }
   listeners_.capture_gate.record_song_end(state_);
   listeners_.recorder.follow_state(state_, member_.id());
+  listeners_.recorder.store_capture_proof(event.capture_proof(), member_.user_id());
   listeners_.observer.on_room_event(event, state_);
   if (event.has_segment()) report_lateness(event);
 }

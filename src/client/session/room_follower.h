@@ -34,6 +34,7 @@ class RoomFollower {
 
  private:
   [[nodiscard]] bool may_have_missed_mute(const pb::JoinGrant& grant) const;
+  void store_capture_proofs(const pb::JoinGrant& grant);
   void open_missed_takes(const pb::JoinGrant& grant);
   [[nodiscard]] bool is_end_of_run(const pb::RoomEvent& event) const;
   void apply_event(const pb::RoomEvent& event);

@@ -3,6 +3,7 @@
 #include <map>
 
 #include "protocol/capture.h"
+#include "protocol/capture_proof.h"
 
 namespace cuckoo::session {
 namespace {
@@ -68,6 +69,14 @@ void TakeRecorder::follow_state(const pb::RoomState& state, MemberId member_id) 
     }
   }
   if (state.take_number() > newest_take_number_) open_take(state, state.take_number());
+}
+
+void TakeRecorder::store_capture_proof(const std::string& signed_proof,
+                                       const std::string& user_id) {
+  const std::optional<pb::CaptureProof> proof = protocol::parse_capture_proof(signed_proof);
+  if (!proof || protocol::find_proven_singer(*proof, user_id, instance_id_) == nullptr) return;
+  if (spool::SpooledTake* take = find_take(proof->take_number()))
+    take->set_capture_proof(signed_proof);
 }
 
 void TakeRecorder::skip_events(uint32_t sequence, uint32_t end_sequence) {

@@ -21,6 +21,8 @@ class TakeRecorder {
   void prepare_join(const pb::RoomState& state);
   /// Call with each state of the room, to open the take that is recording.
   void follow_state(const pb::RoomState& state, MemberId member_id);
+  /// Keeps `signed_proof` with its take if it covers this run. Call it after follow_state().
+  void store_capture_proof(const std::string& signed_proof, const std::string& user_id);
   /// Declares the takes that began after the event `sequence` and before `end_sequence`, which the
   /// run will never see. Call it before follow_state() with a later state.
   void skip_events(uint32_t sequence, uint32_t end_sequence);

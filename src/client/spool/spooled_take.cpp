@@ -111,6 +111,13 @@ void SpooledTake::set_upload_token(const std::string& upload_token) {
   has_changed_ = true;
 }
 
+void SpooledTake::set_capture_proof(const std::string& signed_proof) {
+  if (checkpoint_.capture_proof() == signed_proof) return;
+  checkpoint_.set_capture_proof(signed_proof);
+  has_changed_ = true;
+  force_checkpoint();
+}
+
 void SpooledTake::set_token_rejected(bool is_rejected) {
   has_changed_ |= is_rejected != checkpoint_.is_token_rejected();
   checkpoint_.set_is_token_rejected(is_rejected);
@@ -202,6 +209,7 @@ void SpooledTake::release_frames(Stamp end_stamp) {
 pb::UploadRequest SpooledTake::make_upload(size_t max_frame_count) const {
   pb::UploadRequest request;
   request.set_take_number(checkpoint_.take_number());
+  request.set_capture_proof(checkpoint_.capture_proof());
   if (frames_.is_empty()) {
     if (needs_declaration()) {
       *request.mutable_declaration() = checkpoint_.declaration();

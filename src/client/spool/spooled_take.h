@@ -22,6 +22,7 @@ class SpooledTake {
 
   virtual void set_observer(FrameObserver* observer) { observer_ = observer; }
   void set_upload_token(const std::string& upload_token);
+  void set_capture_proof(const std::string& signed_proof);
   void set_token_rejected(bool is_rejected);
 
   /// Requires !is_closed(), and a stamp above all earlier ones.

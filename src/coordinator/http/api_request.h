@@ -67,7 +67,7 @@ struct ApiRequest {
 
 using ApiReply = Future<Result<http::Response>>;
 
-/// With kCommandTicket, the room's primary checks the ticket's expiry. kApiKeyOrLink refuses a link
+/// With kCommandTicket, the handler or the primary checks the expiry. kApiKeyOrLink refuses a link
 /// that is limited to the mix.
 enum class Access {
   kApiKey,

@@ -128,11 +128,15 @@ api::Take make_open_take_view(const pb::TakeDescription& description) {
   *take.mutable_description() = description;
   take.mutable_description()->clear_origin();
   protocol::clamp_segments_to_song(*take.mutable_description());
+  // Only a seal compares a stem with its declarations.
+  for (pb::Participant& participant : *take.mutable_description()->mutable_participants())
+    participant.clear_is_complete();
   return take;
 }
 
 api::Take make_finished_take_view(const pb::Manifest& manifest) {
   api::Take take = make_open_take_view(manifest.description());
+  *take.mutable_description()->mutable_participants() = manifest.description().participants();
   take.set_state(api::TAKE_STATE_FINISHED);
   take.set_revision(manifest.revision());
   take.set_manifest_revision(manifest.revision() + manifest.erased_member_ids_size());

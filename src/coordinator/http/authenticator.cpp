@@ -51,12 +51,17 @@ std::string Authenticator::issue_link(const pb::LinkClaims& claims) const {
 }
 
 std::string Authenticator::issue_upload_token(const pb::TicketClaims& ticket, uint64_t instance_id,
-                                              WallTime clock_origin) const {
+                                              WallTime clock_origin, MemberId member_id) const {
   pb::UploadClaims claims;
   claims.set_room_id(ticket.room_id());
   claims.set_user_id(ticket.user_id());
   claims.set_instance_id(instance_id);
   claims.set_clock_origin_unix_ms(to_unix_ms(clock_origin));
+  if (member_id != 0) {
+    claims.set_member_id(member_id);
+    claims.set_name(ticket.name());
+    claims.set_is_name_public(ticket.is_name_public());
+  }
   return protocol::sign_token(secrets_.front(), kUploadLabel, claims.SerializeAsString());
 }
 
@@ -109,6 +114,15 @@ Result<pb::LinkClaims> Authenticator::verify_link(std::string_view token, TakeId
   if (claims && to_unix_ms(scheduler_.get_wall_time()) >= claims->expires_unix_ms())
     return Error{ErrorCode::kUnauthenticated, "the link has expired"};
   return claims;
+}
+
+bool Authenticator::has_own_upload_token(const http::Headers& headers,
+                                         const pb::TicketClaims& ticket,
+                                         uint64_t instance_id) const {
+  pb::UploadClaims claims;
+  return parse_token(secrets_, kUploadLabel, http::get_header(headers, "upload-token"), claims) &&
+         claims.room_id() == ticket.room_id() && claims.user_id() == ticket.user_id() &&
+         claims.instance_id() == instance_id;
 }
 
 Result<pb::UploadClaims> Authenticator::verify_upload_token(const http::Headers& headers) const {

@@ -22,7 +22,7 @@ class Authenticator {
   [[nodiscard]] std::string issue_link(const pb::LinkClaims& claims) const;
   /// The token does not expire: each take limits the stamps and the period that it covers.
   [[nodiscard]] std::string issue_upload_token(const pb::TicketClaims& ticket, uint64_t instance_id,
-                                               WallTime clock_origin) const;
+                                               WallTime clock_origin, MemberId member_id = 0) const;
 
   Status verify_api_key(const http::Headers& headers) const;
   /// Does not check the expiry.
@@ -34,6 +34,12 @@ class Authenticator {
   /// Also checks the expiry, but not whether the link is revoked.
   Result<pb::LinkClaims> verify_link(std::string_view token, TakeId take_id) const;
   Result<pb::UploadClaims> verify_upload_token(const http::Headers& headers) const;
+  /// True if the header Upload-Token has the token that this run of the ticket's user was granted.
+  [[nodiscard]] bool has_own_upload_token(const http::Headers& headers,
+                                          const pb::TicketClaims& ticket,
+                                          uint64_t instance_id) const;
+  /// The secrets that may have signed a capture proof.
+  [[nodiscard]] std::span<const protocol::Key> get_secrets() const { return secrets_; }
 
  private:
   const Scheduler& scheduler_;

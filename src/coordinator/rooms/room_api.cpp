@@ -54,6 +54,12 @@ Result<uint64_t> read_instance_id(const ApiRequest& request, const pb::Command& 
   return instance_id;
 }
 
+/// The time from the client's first attempt to this one.
+Result<int64_t> read_elapsed_ms(const ApiRequest& request) {
+  const std::string text = http::get_header(request.http.headers, "elapsed-ms");
+  return check_range("Elapsed-Ms", text.empty() ? 0 : api::parse_number<int64_t>(text), 0, 60'000);
+}
+
 Status check_command_kind(pb::CommandKind kind) {
   switch (kind) {
     case pb::COMMAND_UNSPECIFIED:
@@ -108,7 +114,8 @@ void RoomApi::add_routes(ApiRouter& router) {
   router.add_route({"POST", "/v1/rooms/{room_id}/commands", bind(&RoomApi::send_command)});
   router.add_route(
       {"GET", "/v1/member/room", bind(&RoomApi::get_member_room), {}, Access::kTicket});
-  router.add_route({"POST", "/v1/member/join", bind(&RoomApi::join_room), {}, Access::kTicket});
+  router.add_route(
+      {"POST", "/v1/member/join", bind(&RoomApi::join_room), {}, Access::kCommandTicket});
   router.add_route(
       {"POST", "/v1/member/commands", bind(&RoomApi::send_command), {}, Access::kCommandTicket});
   router.add_route({.method = "GET",
@@ -129,9 +136,7 @@ ApiReply RoomApi::create_room(ApiRequest request) {
   settings.set_preset(body->preset());
   settings.set_codec_profile(body->codec_profile());
   settings.set_only_hosts_command(body->only_hosts_command());
-  const std::string elapsed_text = http::get_header(request.http.headers, "elapsed-ms");
-  const Result<int64_t> elapsed_ms = check_range(
-      "Elapsed-Ms", elapsed_text.empty() ? 0 : api::parse_number<int64_t>(elapsed_text), 0, 60'000);
+  const Result<int64_t> elapsed_ms = read_elapsed_ms(request);
   if (!elapsed_ms) co_return elapsed_ms.error();
   const auto state = co_await admission_.admit_room(settings, request.idempotency_key,
                                                     *elapsed_ms * 1ms, room_router_.has_backlog());
@@ -180,8 +185,10 @@ ApiReply RoomApi::get_member_room(ApiRequest request) {
   if (!member_read_limiter_.try_consume(environment_.scheduler.now(), get_issuer_key(request)))
     co_return make_rate_error("a member's reads of the room", kMemberRoomReadsPerSecond);
   // Every page polls this, so it does not read etcd.
-  const auto status = co_await room_router_.get_room_status(request.room_id, kRoomStatusTimeout);
+  const auto status =
+      co_await room_router_.get_room_status(request.room_id, kRoomStatusTimeout, &*request.ticket);
   if (!status) co_return status.error();
+  // During a rolling upgrade, the primary may not check the reader.
   if (protocol::find_member(status->state(), request.ticket->user_id()) == nullptr)
     co_return Error{ErrorCode::kPermissionDenied, "the ticket's user has no seat in the room"};
   co_return api::make_json_response(make_room_view(*status));
@@ -218,6 +225,12 @@ ApiReply RoomApi::create_ticket(ApiRequest request) {
 
 ApiReply RoomApi::join_room(ApiRequest request) {
   const auto body = request.parse_body<pb::JoinRequest>();
+  const Status expiry =
+      protocol::check_ticket_expiry(*request.ticket, environment_.scheduler.get_wall_time());
+  if (!expiry && !(body && body->is_resumption() &&
+                   authenticator_.has_own_upload_token(request.http.headers, *request.ticket,
+                                                       body->instance_id())))
+    co_return expiry.error();
   if (!body) co_return body.error();
   if (body->instance_id() == 0) {
     co_return Error{ErrorCode::kInvalidArgument, "body.instance_id is required and must not be 0"};
@@ -233,24 +246,31 @@ ApiReply RoomApi::join_room(ApiRequest request) {
       check_range("room_time_ns", body->room_time_ns(), 0,
                   get_tick_start(std::numeric_limits<Tick>::max() / 2).time_since_epoch().count());
   if (!room_time_ns) co_return room_time_ns.error();
+  const Result<int64_t> elapsed_ms = read_elapsed_ms(request);
+  if (!elapsed_ms) co_return elapsed_ms.error();
   if (!member_join_limiter_.try_consume(environment_.scheduler.now(), get_issuer_key(request))) {
     co_return make_rate_error("a member's joins", kMemberJoinsPerSecond);
   }
   pb::RoomJoinRequest join;
   *join.mutable_claims() = *request.ticket;
   *join.mutable_join() = *body;
+  join.set_is_ticket_expired(!expiry);
+  // A later attempt has the body of the first.
+  if (*room_time_ns != 0)
+    join.mutable_join()->set_room_time_ns(*room_time_ns + Duration(*elapsed_ms * 1ms).count());
   if (http::get_header(request.http.headers, "requested-by-primary") == "true")
     join.mutable_join()->set_is_requested_by_primary(true);
   if (http::get_header(request.http.headers, "token-first") == "true")
     join.mutable_join()->set_requests_token_first(true);
   Result<pb::JoinGrant> grant = co_await room_router_.join_room(join);
+  if (!expiry && grant.has_error(ErrorCode::kNotFound)) co_return expiry.error();
   if (!grant) co_return grant.error();
   if (body->protocol_revision() == 0)
     std::ranges::for_each(*grant->mutable_recent_events(), protocol::backdate_mute);
   const WallTime clock_origin =
       environment_.scheduler.get_wall_time() - get_tick_start(grant->tick()).time_since_epoch();
-  grant->set_upload_token(
-      authenticator_.issue_upload_token(join.claims(), body->instance_id(), clock_origin));
+  grant->set_upload_token(authenticator_.issue_upload_token(join.claims(), body->instance_id(),
+                                                            clock_origin, grant->member().id()));
   co_return api::make_json_response(*grant);
 }
 

@@ -262,8 +262,10 @@ Future<Result<pb::JoinGrant>> RoomRouter::join_room(const pb::RoomJoinRequest& r
   return deliver_with_permit<pb::JoinGrant>(request.claims().room_id(), request, estimate);
 }
 
-Future<Result<pb::RoomStatus>> RoomRouter::get_room_status(RoomId room_id, Duration timeout) {
+Future<Result<pb::RoomStatus>> RoomRouter::get_room_status(RoomId room_id, Duration timeout,
+                                                           const pb::TicketClaims* reader) {
   pb::RoomStatusRequest request;
+  if (reader != nullptr) *request.mutable_reader() = *reader;
   request.set_room_id(room_id);
   return std::make_shared<Delivery<pb::RoomStatusRequest, pb::RoomStatus>>(*this, room_id, request,
                                                                            timeout)

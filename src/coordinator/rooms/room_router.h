@@ -23,7 +23,9 @@ class RoomRouter {
   Future<Result<pb::RoomEvent>> send_command(pb::RoomCommandRequest request);
   /// Recovers the room first if it is lost.
   Future<Result<pb::JoinGrant>> join_room(const pb::RoomJoinRequest& request);
-  Future<Result<pb::RoomStatus>> get_room_status(RoomId room_id, Duration timeout);
+  /// With `reader`, fails with kPermissionDenied unless that ticket is a seated member's.
+  Future<Result<pb::RoomStatus>> get_room_status(RoomId room_id, Duration timeout,
+                                                 const pb::TicketClaims* reader = nullptr);
 
   /// True while commands and joins are being shed.
   [[nodiscard]] bool is_overloaded() const { return limiter_.is_overloaded(); }

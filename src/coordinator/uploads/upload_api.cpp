@@ -4,8 +4,11 @@
 
 #include "coordinator/index/room_index.h"
 #include "coordinator/timeout.h"
+#include "coordinator/uploads/proven_capture.h"
 #include "mixer/commands/former_instances.h"
+#include "protocol/capture_proof.h"
 #include "protocol/take_timeline.h"
+#include "store/client/erasure_record.h"
 
 namespace cuckoo::coordinator {
 namespace {
@@ -15,8 +18,7 @@ constexpr int kUploadsPerSecond = 10;
 constexpr int kMaxActiveUploads = 4;
 constexpr int kMaxListedTakes = 4;
 constexpr int kMaxTakeReadsPerListing = 32;
-/// How long after the stores have recovered a take a mixer may still supply its description.
-constexpr Duration kDescriptionTimeout = 2min;
+constexpr Duration kPrimaryStatusTimeout = 1s;
 /// Without etcd, the stores' copy of the capture windows decides on frames up to a take's stop.
 constexpr Duration kWindowReadTimeout = 500ms;
 /// A description lists no tick that is further ahead of the room clock. A notice is at most 1 s.
@@ -67,6 +69,35 @@ pb::RoomCommandRequest make_member_request(const pb::UploadClaims& claims) {
   return request;
 }
 
+/// True if an event after `announced_sequence` names a position or changes a capture window.
+bool has_movable_event(const pb::RoomRecord& record, uint32_t announced_sequence) {
+  return std::ranges::any_of(record.recent_events(), [&](const pb::RoomEvent& event) {
+    const pb::CommandKind kind = event.command().kind();
+    return event.sequence() > std::max(announced_sequence, record.fixed_sequence()) &&
+           (event.has_segment() || kind == pb::COMMAND_JOIN || kind == pb::COMMAND_LEAVE ||
+            kind == pb::COMMAND_REMOVE || kind == pb::COMMAND_SET_MUTED);
+  });
+}
+
+bool refuses_by_room_record(const Result<UploadPlan>& plan) {
+  return plan && plan->uses_room_record && !plan->response.refused_ranges().empty();
+}
+
+/// Stands for a take that only a capture proof can describe. It has no revision.
+api::Take make_undescribed_take(TakeId take_id) {
+  api::Take take;
+  take.set_take_id(format_take_id(take_id));
+  take.set_state(api::TAKE_STATE_FINISHED);
+  take.mutable_description()->set_room_id(take_id.room_id);
+  take.mutable_description()->set_number(take_id.number);
+  return take;
+}
+
+Error make_erased_user_error(TakeId take_id) {
+  return {ErrorCode::kPermissionDenied,
+          fmt::format("the user was erased from take {}", format_take_id(take_id))};
+}
+
 Error make_deleted_take_error(TakeId take_id) {
   return {ErrorCode::kPermissionDenied, fmt::format("take {} is deleted", format_take_id(take_id))};
 }
@@ -75,12 +106,13 @@ Error make_deleted_take_error(TakeId take_id) {
 
 UploadApi::UploadApi(Scheduler& scheduler, cluster::KeyValueStore& key_value_store,
                      TakeReader& take_reader, store::StoreClient& store, RoomRouter& room_router,
-                     Duration max_overrun)
+                     const Authenticator& authenticator, Duration max_overrun)
     : scheduler_(scheduler),
       key_value_store_(key_value_store),
       take_reader_(take_reader),
       store_(store),
       room_router_(room_router),
+      authenticator_(authenticator),
       max_overrun_(max_overrun),
       rate_limiter_(kUploadsPerSecond, 2 * kUploadsPerSecond) {}
 
@@ -121,24 +153,47 @@ ApiReply UploadApi::receive_upload(ApiRequest request) {
     co_return co_await list_undeclared_takes(*request.upload_claims, upload->take_number(),
                                              upload->has_instance_ended());
   const TakeId take_id{request.upload_claims->room_id(), upload->take_number()};
-  Result<UploadPlan> plan = co_await make_plan(*request.upload_claims, *upload);
+  Result<UploadPlan> plan = co_await make_final_plan(*request.upload_claims, *upload);
   while (plan && plan->delay > Duration()) {
     co_await scheduler_.sleep_for(plan->delay);
-    plan = co_await make_plan(*request.upload_claims, *upload);
+    plan = co_await make_final_plan(*request.upload_claims, *upload);
   }
   if (!plan) co_return plan.error();
-  if (!plan->addition.frames.empty() || !plan->addition.participant.declarations().empty()) {
-    const Status status = co_await store_.add_to_take(plan->addition);
+  const store::TakeAddition& addition = plan->addition;
+  const bool has_addition = !addition.frames.empty() ||
+                            !addition.participant.declarations().empty() || addition.proven_capture;
+  if (has_addition) {
+    const Status status = co_await store_.add_to_take(addition);
     if (status.has_error(ErrorCode::kNotFound)) co_return make_deleted_take_error(take_id);
     if (!status) co_return status.error();
   }
-  co_return api::make_json_response(plan->response);
+  if (!plan->has_undecided_frames) co_return api::make_json_response(plan->response);
+  Error error = make_undecided_error(format_take_id(take_id));
+  if (has_addition) error.code = ErrorCode::kUnknownOutcome;
+  co_return error;
+}
+
+Future<Result<UploadPlan>> UploadApi::make_final_plan(const pb::UploadClaims& claims,
+                                                      const pb::UploadRequest& upload) {
+  Result<UploadPlan> plan = co_await make_plan(claims, upload);
+  if (!refuses_by_room_record(plan)) co_return std::move(plan);
+  // Every read after this one has the final ticks of the events that the primary has announced.
+  const Result<pb::RoomStatus> status =
+      co_await room_router_.get_room_status(claims.room_id(), kPrimaryStatusTimeout);
+  Result<VersionedRecord> room = co_await read_room_record(key_value_store_, claims.room_id());
+  const uint32_t announced_sequence =
+      std::max(status ? status->state().sequence() : 0, room ? room->record.fixed_sequence() : 0);
+  plan = co_await make_plan(claims, upload);
+  if (!refuses_by_room_record(plan)) co_return std::move(plan);
+  room = co_await read_room_record(key_value_store_, claims.room_id());
+  if (room && !has_movable_event(room->record, announced_sequence)) co_return std::move(plan);
+  co_return Error{ErrorCode::kUnavailable,
+                  "a command that decides on the frames is not announced yet"};
 }
 
 Future<Result<UploadPlan>> UploadApi::make_plan(const pb::UploadClaims& claims,
                                                 const pb::UploadRequest& upload) {
   const TakeId take_id{claims.room_id(), upload.take_number()};
-  const WallTime now = scheduler_.get_wall_time();
   // The record is read first: it is deleted only once the take has its windows.
   auto pending_room = read_room_record(key_value_store_, take_id.room_id);
   co_await wait_until_ready(scheduler_, pending_room, kWindowReadTimeout);
@@ -146,7 +201,21 @@ Future<Result<UploadPlan>> UploadApi::make_plan(const pb::UploadClaims& claims,
   const RangeListing listing =
       upload.counted_ranges().empty() ? RangeListing::kAsStored : RangeListing::kComplete;
   Result<api::Take> take = co_await read_take(take_id, listing);
-  if (!take) co_return take.error();
+  if (!take) {
+    if (upload.capture_proof().empty() || !upload.counted_ranges().empty() ||
+        take.has_error(ErrorCode::kPermissionDenied))
+      co_return take.error();
+    const bool is_undescribed = co_await is_take_undescribed(take_id);
+    if (!is_undescribed) co_return take.error();
+    Result<UploadPlan> plan =
+        co_await plan_for_take(make_undescribed_take(take_id), claims, upload);
+    // The stores may have more of the description, which their seal will show.
+    if (plan ? plan->response.refused_ranges().empty()
+             : plan.has_error(ErrorCode::kPermissionDenied))
+      co_return std::move(plan);
+    co_return take.error();
+  }
+  bool uses_room_record = take->state() != api::TAKE_STATE_FINISHED;
   if (!is_room_late || has_unsettled_frame(*take, claims, upload)) {
     const Result<VersionedRecord> room = co_await pending_room;
     if (!room && !room.has_error(ErrorCode::kNotFound) &&
@@ -154,24 +223,59 @@ Future<Result<UploadPlan>> UploadApi::make_plan(const pb::UploadClaims& claims,
       co_return room.error();
     if (is_room_late) take = co_await read_take(take_id, listing);
     if (!take) co_return take.error();
-    if (room) apply_unsettled_captures(room->record, *take);
+    if (room) uses_room_record |= apply_unsettled_captures(room->record, *take);
   }
-  const std::optional<int64_t> reached_tick = find_reached_tick(take->description(), claims);
-  Result<UploadPlan> plan = plan_upload(*take, claims, upload, now, 0, reached_tick, max_overrun_);
-  if (plan.has_error(ErrorCode::kNotFound)) {
-    // The mixer and the coordinator that dated the take can have shared one wrong clock.
-    const Result<int64_t> sealed_unix_ms = co_await store_.get_sealed_unix_ms(take_id);
-    if (!sealed_unix_ms) co_return sealed_unix_ms.error();
-    plan = plan_upload(*take, claims, upload, now, *sealed_unix_ms, reached_tick, max_overrun_);
-  }
-  if (has_derived_description(*take) && has_description_timed_out(take_id))
-    co_return Error{ErrorCode::kPermissionDenied, plan.error().message};
+  Result<UploadPlan> plan = co_await plan_for_take(std::move(*take), claims, upload);
+  if (plan) plan->uses_room_record = uses_room_record;
   co_return std::move(plan);
 }
 
-bool UploadApi::has_description_timed_out(TakeId take_id) {
-  const Time now = scheduler_.now();
-  return now > description_deadlines_.try_emplace(take_id, now + kDescriptionTimeout).first->second;
+Future<Result<UploadPlan>> UploadApi::plan_for_take(api::Take take, const pb::UploadClaims& claims,
+                                                    const pb::UploadRequest& upload) {
+  const TakeId take_id{claims.room_id(), upload.take_number()};
+  UploadContext context{.now = scheduler_.get_wall_time(), .max_overrun = max_overrun_};
+  std::optional<store::ProvenCapture> proven_capture;
+  if (has_partial_description(take)) {
+    context.is_recovered = true;
+    if (take.revision() != 0) {
+      const Result<pb::Manifest> manifest = co_await store_.get_manifest(take_id, take.revision());
+      if (!manifest) co_return manifest.error();
+      if (std::ranges::count(manifest->erased_member_ids(), claims.member_id()) != 0)
+        co_return make_erased_user_error(take_id);
+      context.is_recovered = manifest->is_recovered();
+    }
+    if (const auto proof = protocol::verify_capture_proof(authenticator_.get_secrets(), take_id,
+                                                          upload.capture_proof()))
+      proven_capture = apply_capture_proof(*proof, claims, take);
+  }
+  if (proven_capture) {
+    // The erasure can have completed while no store knew of this user in the take.
+    pb::TakeDescription description = proven_capture->timeline;
+    description.set_room_id(take_id.room_id);
+    description.set_number(take_id.number);
+    const Result<bool> is_erased =
+        co_await store::is_user_erased(store_.get_catalog(), description, claims.user_id());
+    if (!is_erased) co_return is_erased.error();
+    if (*is_erased) co_return make_erased_user_error(take_id);
+  }
+  context.reached_tick = find_reached_tick(take.description(), claims);
+  Result<UploadPlan> plan = plan_upload(take, claims, upload, context);
+  if (plan.has_error(ErrorCode::kNotFound) && take.revision() != 0) {
+    // The mixer and the coordinator that dated the take can have shared one wrong clock.
+    const Result<int64_t> sealed_unix_ms = co_await store_.get_sealed_unix_ms(take_id);
+    if (!sealed_unix_ms) co_return sealed_unix_ms.error();
+    context.sealed_unix_ms = *sealed_unix_ms;
+    plan = plan_upload(take, claims, upload, context);
+  }
+  if (plan) plan->addition.proven_capture = std::move(proven_capture);
+  co_return std::move(plan);
+}
+
+Future<bool> UploadApi::is_take_undescribed(TakeId take_id) {
+  const Result<VersionedRecord> room = co_await read_room_record(key_value_store_, take_id.room_id);
+  if (!room.has_error(ErrorCode::kNotFound)) co_return false;
+  const Result<pb::Manifest> manifest = co_await store_.get_manifest(take_id);
+  co_return manifest.has_error(ErrorCode::kNotFound);
 }
 
 std::optional<int64_t> UploadApi::find_reached_tick(const pb::TakeDescription& description,

@@ -21,8 +21,7 @@ Error make_upload_denial(std::string message) {
 /// heard of, or have one only from its first saved frame on.
 bool may_be_in_lost_segment(const api::Take& take, Stamp stamp) {
   const pb::TakeDescription& description = take.description();
-  return take.state() == api::TAKE_STATE_FINISHED && !description.is_sealing() &&
-         stamp.segment > description.number() &&
+  return has_partial_description(take) && stamp.segment > description.number() &&
          stamp.frame_index < protocol::get_song_end(description.song());
 }
 
@@ -81,14 +80,24 @@ Status plan_declaration(const pb::Participant& participant, const pb::UploadClai
 
 }  // namespace
 
-void apply_unsettled_captures(const pb::RoomRecord& record, api::Take& take) {
+Error make_undecided_error(std::string_view take_id) {
+  return {ErrorCode::kUnavailable,
+          fmt::format("the last capture windows of take {} were lost with etcd's data; the frames "
+                      "can be saved only if one of its mixers returns",
+                      take_id)};
+}
+
+bool apply_unsettled_captures(const pb::RoomRecord& record, api::Take& take) {
+  bool has_capture = false;
   for (const auto& capture : record.unsettled_captures()) {
     if (capture.take_number() != take.description().number()) continue;
+    has_capture = true;
     for (pb::Participant& participant : *take.mutable_description()->mutable_participants()) {
       if (participant.member_id() == capture.member_id())
         *participant.mutable_windows() = capture.windows();
     }
   }
+  return has_capture;
 }
 
 bool has_unsettled_frame(const api::Take& take, const pb::UploadClaims& claims,
@@ -116,18 +125,17 @@ std::pair<int64_t, int64_t> estimate_current_ticks(const pb::TakeDescription& de
 }
 
 Result<UploadPlan> plan_upload(const api::Take& take, const pb::UploadClaims& claims,
-                               const pb::UploadRequest& upload, WallTime now,
-                               int64_t sealed_unix_ms, std::optional<int64_t> reached_tick,
-                               Duration max_overrun) {
+                               const pb::UploadRequest& upload, const UploadContext& context) {
+  const auto [now, sealed_unix_ms, reached_tick, max_overrun, is_recovered] = context;
   const pb::TakeDescription& description = take.description();
-  if (has_derived_description(take)) {
-    return Error{
-        ErrorCode::kConflict,
-        fmt::format("the capture windows of take {} were lost with etcd's data", take.take_id())};
-  }
+  if (description.segments().empty()) return make_undecided_error(take.take_id());
   const auto participant =
       std::ranges::find(description.participants(), claims.user_id(), &pb::Participant::user_id);
-  if (participant == description.participants().end() || description.segments().empty()) {
+  const bool is_user_known =
+      participant != description.participants().end() && !has_derived_description(take);
+  // Without frames, a denial loses nothing.
+  if (!is_user_known && !has_derived_description(take) &&
+      (!is_recovered || upload.runs().empty())) {
     return make_upload_denial(
         fmt::format("the user did not sing in take {}, or was erased from it", take.take_id()));
   }
@@ -144,6 +152,7 @@ Result<UploadPlan> plan_upload(const api::Take& take, const pb::UploadClaims& cl
                  fmt::format("take {} accepted uploads for {} days after its end", take.take_id(),
                              protocol::kUploadPeriod / 24h)};
   }
+  if (!is_user_known) return make_undecided_error(take.take_id());
   const int64_t end_tick = max_current_tick + kMaxWallClockLag / kFrameDuration;
   const bool limits_overrun =
       description.song().frame_count() == 0 && description.stop_sequence() != 0;
@@ -151,7 +160,7 @@ Result<UploadPlan> plan_upload(const api::Take& take, const pb::UploadClaims& cl
       limits_overrun ? stop_tick + max_overrun / kFrameDuration : INT64_MAX;
 
   UploadPlan plan{.addition = {.take_id = {description.room_id(), description.number()}}};
-  plan.addition.is_take_finished = take.state() == api::TAKE_STATE_FINISHED;
+  plan.addition.is_take_finished = take.revision() != 0;
   plan.addition.participant.set_member_id(participant->member_id());
   plan.addition.participant.set_user_id(participant->user_id());
   const protocol::CapturePermit permit(description, *participant, claims.instance_id());
@@ -168,6 +177,12 @@ Result<UploadPlan> plan_upload(const api::Take& take, const pb::UploadClaims& cl
   const auto is_stem_full_at = [&](int64_t tick) {
     return stem.frame_count() >= tick - first_tick;
   };
+  const bool is_only_run =
+      std::ranges::count(participant->declarations(), claims.instance_id(),
+                         &pb::CaptureDeclaration::instance_id) == participant->declarations_size();
+  // Only from this tick on can a recovered description lack a capture window.
+  const int64_t first_undecided_tick =
+      is_recovered ? get_last_window_tick(*participant) : INT64_MAX;
   for (const pb::UploadRequest::Run& run : upload.runs()) {
     for (int index = 0; index < run.payloads_size(); ++index) {
       const Stamp stamp{run.segment(), run.first_frame_index() + index};
@@ -176,11 +191,13 @@ Result<UploadPlan> plan_upload(const api::Take& take, const pb::UploadClaims& cl
         tick = std::max(stop_tick, get_last_window_tick(*participant));
       const bool is_stored = has_frame(stem, stamp);
       // Outside this run's own windows, a stored frame can be another run's.
-      if (is_stored && (participant->declarations_size() <= 1 || (tick && permit.owns_tick(*tick))))
-        continue;
+      if (is_stored && (is_only_run || (tick && permit.owns_tick(*tick)))) continue;
       const bool is_allowed = !is_stored && tick && permit.allows_tick(*tick) &&
                               permit.is_in_song(stamp) && *tick < overrun_end_tick;
-      if (!is_allowed || is_stem_full_at(stop_tick + protocol::kMaxCapturedFrameIndex)) {
+      if (!is_allowed && !is_stored && tick && *tick >= first_undecided_tick &&
+          permit.is_in_song(stamp)) {
+        plan.has_undecided_frames = true;
+      } else if (!is_allowed || is_stem_full_at(stop_tick + protocol::kMaxCapturedFrameIndex)) {
         protocol::append_position(*plan.response.mutable_refused_ranges(), stamp.segment,
                                   stamp.frame_index);
       } else if (*tick < end_tick && !is_stem_full_at(end_tick)) {

@@ -8,7 +8,7 @@ namespace {
 TEST(UploadRulesTest, WallClockDoesNotMakeTheRefusalOfARecoveredTakeFinal) {
   api::Take take;
   take.mutable_description()->set_started_unix_ms(to_unix_ms(WallTime() + 24h));
-  EXPECT_TRUE(plan_upload(take, {}, {}, WallTime() + 48h).has_error(ErrorCode::kConflict));
+  EXPECT_TRUE(plan_upload(take, {}, {}, {WallTime() + 48h}).has_error(ErrorCode::kUnavailable));
 }
 
 TEST(UploadRulesTest, StoredFramesInAMergedWindowAreConfirmedOnlyToTheirRun) {
@@ -39,7 +39,7 @@ TEST(UploadRulesTest, StoredFramesInAMergedWindowAreConfirmedOnlyToTheirRun) {
   run.set_segment(5);
   while (run.payloads_size() < 30) run.add_payloads("frame");
 
-  const Result<UploadPlan> plan = plan_upload(take, claims, upload, WallTime() + 25h);
+  const Result<UploadPlan> plan = plan_upload(take, claims, upload, {WallTime() + 25h});
   ASSERT_TRUE(plan) << plan.error().message;
   ASSERT_EQ(plan->response.refused_ranges_size(), 1);
   EXPECT_EQ(plan->response.refused_ranges(0).first_frame_index(), 10);

@@ -172,7 +172,13 @@ Tick get_latest_song_end_tick(const pb::TakeDescription& take) {
 }
 
 void end_capture(pb::Participant& participant, Tick tick) {
-  close_window(participant, tick + kCaptureSkewTicks);
+  const Tick end_tick = tick + kCaptureSkewTicks;
+  close_window(participant, end_tick);
+  // The window of a replaced run lasts until its successor's first tick, which can be in the
+  // future.
+  for (pb::CaptureWindow& window : *participant.mutable_windows()) {
+    if (window.end_tick() > end_tick) window.set_end_tick(std::max(end_tick, window.first_tick()));
+  }
 }
 
 }  // namespace cuckoo::mixer

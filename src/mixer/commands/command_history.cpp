@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "protocol/instance_hash.h"
 #include "protocol/record_users.h"
 #include "protocol/room_state.h"
 
@@ -19,14 +20,14 @@ constexpr int kMinPastCommands = 32;
 /// Bounds what members can add to each list, and so to every write of the record.
 constexpr int kMaxPastMemberCommands = 256;
 
-/// Leaves out the user id, which an erasure could not remove from the hash.
+/// Leaves out the user id, which an erasure removes from an event.
 uint32_t hash_command(pb::Command command) {
   command.clear_user_id();
   const std::string bytes = command.SerializeAsString();
   return static_cast<uint32_t>(XXH3_64bits(bytes.data(), bytes.size()));
 }
 
-/// Adds 16 bits of the user id: enough to tell a room's users apart, and too few to identify one.
+/// Release 0.2.0 reads only this, with 16 bits of the user id.
 uint32_t hash_command_and_user(const pb::Command& command) {
   const std::string& user_id = command.user_id();
   return hash_command(command) ^
@@ -34,10 +35,22 @@ uint32_t hash_command_and_user(const pb::Command& command) {
                           : static_cast<uint16_t>(XXH3_64bits(user_id.data(), user_id.size())));
 }
 
-void append_past_command(PastCommands& commands, const PastCommand& command, Tick current_tick) {
+uint64_t hash_user(const pb::Command& command) {
+  return protocol::hash_instance(command.user_id(), command.id());
+}
+
+bool has_same_hashes(const PastCommand& past, const pb::Command& command) {
+  if (past.has_user_hash() && past.user_hash() != hash_user(command)) return false;
+  // The hash lacks the user if the event had lost its user id before its result was retained.
+  return past.command_hash() == hash_command_and_user(command) ||
+         past.command_hash() == hash_command(command);
+}
+
+void append_past_command(PastCommands& commands, const PastCommand& command, Tick last_skip_tick,
+                         Tick current_tick) {
   *commands.Add() = command;
   while (commands.size() > kMinPastCommands &&
-         commands[0].tick() + kRetryPeriodTicks < current_tick)
+         std::max(commands[0].tick(), last_skip_tick) + kRetryPeriodTicks < current_tick)
     commands.erase(commands.begin());
   if (std::ranges::count(commands, true, &PastCommand::is_from_member) > kMaxPastMemberCommands)
     commands.erase(std::ranges::find(commands, true, &PastCommand::is_from_member));
@@ -66,11 +79,13 @@ void retain_result(pb::RoomRecord& record, const pb::RoomEvent& event, Tick curr
   command.set_tick(event.tick());
   command.set_is_from_member(event.is_from_member());
   command.set_command_hash(hash_command_and_user(event.command()));
+  if (!event.command().user_id().empty()) command.set_user_hash(hash_user(event.command()));
   command.set_sequence(event.sequence());
   if (event.has_segment()) *command.mutable_segment() = event.segment();
   command.set_is_imposed(event.is_imposed());
   command.set_is_capture_position_unknown(event.is_capture_position_unknown());
-  append_past_command(*record.mutable_applied_commands(), command, current_tick);
+  append_past_command(*record.mutable_applied_commands(), command, record.last_skip_tick(),
+                      current_tick);
 }
 
 void record_event(pb::RoomRecord& record, const pb::RoomEvent& event) {
@@ -94,7 +109,8 @@ pb::RoomRecord extract_results(const pb::RoomRecord& record) {
 
 void record_rejection(pb::RoomRecord& record, const PastCommand& rejection) {
   if (rejection.id() != 0 && !find_rejection(record, rejection.id(), rejection.is_from_member()))
-    append_past_command(*record.mutable_rejected_commands(), rejection, rejection.tick());
+    append_past_command(*record.mutable_rejected_commands(), rejection, record.last_skip_tick(),
+                        rejection.tick());
 }
 
 std::optional<Result<pb::RoomEvent>> find_applied_event(const pb::RoomRecord& record,
@@ -102,10 +118,7 @@ std::optional<Result<pb::RoomEvent>> find_applied_event(const pb::RoomRecord& re
                                                         bool is_from_member) {
   const PastCommand* past =
       find_past_command(record.applied_commands(), command.id(), is_from_member);
-  // The hash lacks the user if the event had lost its user id before its result was retained.
-  const bool is_same_hash = past == nullptr ||
-                            past->command_hash() == hash_command_and_user(command) ||
-                            past->command_hash() == hash_command(command);
+  const bool is_same_hash = past == nullptr || has_same_hashes(*past, command);
   for (const pb::RoomEvent& event : record.recent_events()) {
     if (event.command().id() != command.id() || (event.is_from_member() && !is_from_member))
       continue;

@@ -1,5 +1,6 @@
 #include "mixer/commands/command_history.h"
 
+#include "mixer/commands/former_clock.h"
 #include "mixer/commands/record_erasure.h"
 #include "mixer/commands/test_record.h"
 
@@ -23,6 +24,43 @@ TEST_F(CommandHistoryTest, RetryWithinTenMinutesReturnsTheFirstEvent) {
   tick += 11min / kFrameDuration;
   ASSERT_TRUE(send_command(pb::COMMAND_STOP));
   EXPECT_EQ(record.applied_commands_size(), 32);
+}
+
+TEST_F(CommandHistoryTest, SkipOfTheRoomClockExpiresNoResult) {
+  const pb::RoomCommandRequest play = make_request(pb::COMMAND_PLAY);
+  const uint32_t sequence = apply_decision(decide_command(record, play))->sequence();
+  ASSERT_TRUE(send_command(pb::COMMAND_STOP));
+  const auto reject_command = [&](uint64_t id) {
+    pb::RoomRecord::PastCommand rejection;
+    rejection.set_id(id);
+    rejection.set_tick(tick);
+    record_rejection(record, rejection);
+  };
+  for (int count = 0; count < 100; ++count) {
+    ASSERT_TRUE(send_command(pb::COMMAND_SEEK));
+    reject_command(1000 + count);
+  }
+  record_clock_skip(record, tick, tick + protocol::kMaxFrameIndex);
+  tick += protocol::kMaxFrameIndex + 9min / kFrameDuration;
+  ASSERT_TRUE(send_command(pb::COMMAND_SEEK));
+  reject_command(2000);
+  EXPECT_EQ(decide_command(record, play)->sequence(), sequence);
+  EXPECT_TRUE(find_rejection(record, 1000, false));
+  tick += 2min / kFrameDuration;
+  ASSERT_TRUE(send_command(pb::COMMAND_SEEK));
+  EXPECT_EQ(record.applied_commands_size(), 32);
+}
+
+TEST_F(CommandHistoryTest, OldIdIsAConflictForEachOfManyOtherUsers) {
+  ASSERT_TRUE(join_room("ana", 1));
+  const pb::RoomEvent mute = *send_command(pb::COMMAND_SET_MUTED, "ana", true);
+  for (int count = 0; count < 66; ++count) ASSERT_TRUE(send_command(pb::COMMAND_SET_READY, "ana"));
+  pb::Command command = mute.command();
+  record.clear_recent_events();
+  for (int user_index = 0; user_index < 500'000; ++user_index) {
+    command.set_user_id(std::to_string(user_index));
+    ASSERT_FALSE(*find_applied_event(record, command, false)) << user_index;
+  }
 }
 
 TEST_F(CommandHistoryTest, OldIdOfACommandForAnotherUserIsAConflict) {

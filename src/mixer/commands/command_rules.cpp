@@ -378,6 +378,8 @@ Result<pb::RoomEvent> decide_join(const pb::RoomRecord& record,
     event.set_sequence(seated->join_sequence());
     return event;
   }
+  if (request.is_ticket_expired())
+    return Error{ErrorCode::kUnauthenticated, "the ticket has expired, and its run has no seat"};
   if (const Status status = check_instance(record, claims, request.join()); !status)
     return status.error();
   if (const Status status = check_guest_join(record, claims); !status) return status.error();

@@ -14,6 +14,8 @@
 namespace cuckoo::mixer {
 
 void record_clock_skip(pb::RoomRecord& record, Tick passed_tick, Tick skip_tick) {
+  record.set_last_skip_tick(skip_tick);
+  record.set_take_skipped_tick_count(record.take_skipped_tick_count() + skip_tick - passed_tick);
   // By instance id and instance hash.
   std::map<std::pair<uint64_t, uint64_t>, Tick> end_ticks;
   const auto add_run = [&](uint64_t instance_id, uint64_t instance_hash, Tick end_tick) {

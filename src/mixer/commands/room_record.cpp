@@ -59,6 +59,7 @@ void update_captures(pb::RoomRecord& record, const pb::RoomEvent& event) {
 }
 
 void open_take(pb::RoomRecord& record, const pb::RoomEvent& event) {
+  record.clear_take_skipped_tick_count();
   pb::TakeDescription& take = *record.add_open_takes();
   take.set_room_id(record.state().room_id());
   take.set_number(event.sequence());

@@ -146,6 +146,10 @@ pb::RoomTimers RoomTimeouts::export_timers() const {
   timers.set_idle_ms(idle_time_ / 1ms);
   timers.set_store_writable_ms(store_writable_time_ / 1ms);
   timers.set_observed_sequence(observed_sequence_);
+  timers.set_abandoned_take_number(abandoned_take_.number);
+  timers.set_abandoned_sequence(abandoned_take_.sequence);
+  timers.set_abandoned_tick(abandoned_take_.tick);
+  timers.set_interrupted_take_number(interrupted_take_number_);
   return timers;
 }
 
@@ -157,6 +161,9 @@ void RoomTimeouts::import_timers(const pb::RoomTimers& timers) {
   idle_time_ = timers.idle_ms() * 1ms;
   store_writable_time_ = timers.store_writable_ms() * 1ms;
   observed_sequence_ = timers.observed_sequence();
+  abandoned_take_ = {timers.abandoned_take_number(), timers.abandoned_sequence(),
+                     timers.abandoned_tick()};
+  interrupted_take_number_ = timers.interrupted_take_number();
 }
 
 bool RoomTimeouts::may_time_out() const { return primary_time_ >= kMinPrimaryTime; }
@@ -195,7 +202,9 @@ std::optional<pb::RoomEvent> RoomTimeouts::get_due_stop(const pb::RoomRecord& re
   pb::RoomEvent event = make_mixer_event(pb::COMMAND_STOP);
   event.mutable_command()->set_flag(take->number() == abandoned_take_.number ||
                                     take->number() == interrupted_take_number_);
-  if (current_tick > take->segments(0).start_tick() + kMaxTakeTicks) return event;
+  if (current_tick >
+      take->segments(0).start_tick() + record.take_skipped_tick_count() + kMaxTakeTicks)
+    return event;
   if (may_time_out() && idle_time_ >= timeouts_.abandoned_song &&
       !has_unobserved_activity(record) && !is_playing_to_end(state)) {
     event.mutable_command()->set_flag(true);

@@ -1,5 +1,6 @@
 #include "mixer/commands/room_timeouts.h"
 
+#include "mixer/commands/former_clock.h"
 #include "mixer/commands/test_record.h"
 
 namespace cuckoo::mixer {
@@ -80,6 +81,26 @@ TEST_F(RecordTest, RelaunchedAppThatSavesFramesContinuesARecoveredTake) {
     timeouts.record_observation(record, snapshot, {1s, true, true, get_tick_start(tick)});
     EXPECT_EQ(timeouts.describe_take(record.open_takes(0)).abandoned_tick() == 0, is_saving);
   }
+}
+
+TEST_F(RecordTest, StandbyOfARecoveredRoomDoesNotAddTheOutageToTheTake) {
+  ASSERT_TRUE(join_room("ana", 1));
+  const Tick start_tick = send_command(pb::COMMAND_PLAY)->segment().start_tick();
+  RoomTimeouts primary{{}};
+  primary.record_recovery(record);
+  RoomTimeouts standby{{}};
+  standby.import_timers(primary.export_timers());
+  EXPECT_EQ(standby.describe_take(record.open_takes(0)).abandoned_tick(), start_tick);
+}
+
+TEST_F(RecordTest, SkipsOfTheRoomClockDoNotEndAPausedTake) {
+  ASSERT_TRUE(join_room("ana", 1) && send_command(pb::COMMAND_PLAY) &&
+              send_command(pb::COMMAND_PAUSE));
+  for (int count = 0; count < 3; ++count, tick += protocol::kMaxFrameIndex)
+    record_clock_skip(record, tick, tick + protocol::kMaxFrameIndex);
+  const RoomTimeouts timeouts{{}};
+  EXPECT_TRUE(timeouts.list_due_events(record, tick).empty());
+  EXPECT_FALSE(timeouts.list_due_events(record, tick + 9h / kFrameDuration).empty());
 }
 
 TEST_F(RecordTest, SecondRecoveryDoesNotAddTheFirstOutageToTheTake) {

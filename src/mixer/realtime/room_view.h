@@ -35,6 +35,8 @@ struct RoomView {
   protocol::Epoch epoch = 0;
   /// What the room has paid for.
   pb::CodecProfile codec_profile = pb::CODEC_PROFILE_STANDARD;
+  /// From this tick on, the room is closed, and no voice is mixed.
+  Tick closed_tick = UINT32_MAX;
   Timeline timeline;
   std::array<Seat, kMaxSeats> seats;
 

@@ -96,7 +96,8 @@ size_t TickMixer::fill_jobs(RoomContext& room, Time now,
     RoomSeat& seat = room.table.seats[index];
     engine::MemberJob& job = jobs[job_count++];
     seat.channel.prepare_job(codec_profile, *seat.session, job);
-    if (!announced.get_audible_seats().contains(index)) continue;
+    if (!announced.get_audible_seats().contains(index) || tick >= room.get_view().closed_tick)
+      continue;
     const MemberSession::LiveFrame& frame = seat.session->get_live_frame(tick);
     if (frame.tick == tick && frame.stamp.segment > announced.get_timeline_sequence())
       missed_segment_ = std::min(missed_segment_.value_or(UINT32_MAX), frame.stamp.segment);

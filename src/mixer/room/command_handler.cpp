@@ -3,6 +3,7 @@
 #include "mixer/commands/command_rules.h"
 #include "mixer/commands/record_erasure.h"
 #include "mixer/commands/unsettled_captures.h"
+#include "protocol/capture_proof.h"
 #include "protocol/ticket.h"
 
 namespace cuckoo::mixer {
@@ -133,6 +134,11 @@ Future<Result<pb::JoinGrant>> CommandHandler::join_member(pb::RoomJoinRequest re
   for (const pb::RoomEvent& recent_event : room_.get_record().recent_events()) {
     if (request.join().is_resumption() && recent_event.sequence() != omitted_sequence)
       *grant.add_recent_events() = recent_event;
+  }
+  for (const pb::TakeDescription& take : room_.get_record().open_takes()) {
+    std::string proof =
+        protocol::sign_capture_proof(context_.options.cluster_secret, take, member->user_id());
+    if (!proof.empty()) grant.add_capture_proofs(std::move(proof));
   }
   const protocol::Key member_key = protocol::derive_member_key(
       context_.options.cluster_secret, room_.get_state().room_id(), member->join_sequence());

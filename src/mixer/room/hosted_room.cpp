@@ -95,6 +95,7 @@ void HostedRoom::adopt_announcements(ByteSpan bytes) {
     if (announcement.empty()) return;
     if (event.sequence() != get_state().sequence() + 1) continue;
     if (std::ranges::none_of(context_.options.list_secrets(), is_signer)) return;
+    event.clear_capture_proof();
     adopt_event(event);
   }
 }

@@ -42,6 +42,13 @@ struct TakeVersion {
   pb::TakeAnnotations annotations;
 };
 
+/// A part of a take's description that a mixer has signed, and that the stores may lack.
+struct ProvenCapture {
+  pb::TakeDescription timeline;
+  /// The addition fails with kUnavailable if the stores have a higher fence than its fence_number.
+  std::optional<pb::Participant> participant;
+};
+
 /// What one member adds to a take, before or after its seal.
 struct TakeAddition {
   TakeId take_id;
@@ -51,6 +58,7 @@ struct TakeAddition {
   std::vector<StemFrame> frames;
   /// The caller has read a revision of the take. If the stores lack it, the archive has it.
   bool is_take_finished = false;
+  std::optional<ProvenCapture> proven_capture;
 };
 
 /// Reads, extends and administers finished takes. Open takes are listed in their room's record.

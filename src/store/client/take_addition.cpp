@@ -13,10 +13,16 @@ namespace {
 
 constexpr size_t kMaxAdditionRequestBytes = 1 << 20;
 
-/// The participant entry comes last, so that a declaration is not stored before its frames.
+/// The description that permits the frames comes first. The participant entry comes last, so that a
+/// declaration is not stored before its frames.
 std::vector<pb::Chunk> encode_addition(const TakeAddition& addition) {
   const pb::Participant& participant = addition.participant;
   std::vector<pb::Chunk> chunks;
+  if (const std::optional<ProvenCapture>& capture = addition.proven_capture) {
+    chunks.push_back(encode_timeline_blob(addition.take_id, capture->timeline));
+    if (capture->participant)
+      chunks.push_back(encode_participant_blob(addition.take_id, *capture->participant));
+  }
   const auto add_chunk = [&](BlobKey key, std::string blob) {
     chunks.push_back(finish_member_chunk(std::move(blob), addition.take_id, key, participant));
   };
@@ -32,12 +38,19 @@ std::vector<pb::Chunk> encode_addition(const TakeAddition& addition) {
   return chunks;
 }
 
-Future<Status> check_addition_allowed(TakeCatalog& catalog, TakeId take_id, MemberId member_id) {
+Future<Status> check_addition_allowed(TakeCatalog& catalog, TakeId take_id, MemberId member_id,
+                                      uint32_t max_fence_number) {
   const Result<QuorumState> current = co_await catalog.read_state(take_id);
   if (!current) co_return current.error();
   if (!current->state.is_deleted() &&
-      std::ranges::count(get_erased_members(current->state), member_id) == 0)
-    co_return Status();
+      std::ranges::count(get_erased_members(current->state), member_id) == 0) {
+    if (get_fence_number(current->state.capture_fences(), member_id) <= max_fence_number)
+      co_return Status();
+    co_return Error{ErrorCode::kUnavailable,
+                    fmt::format("a command may have ended the member's capture in take {}, and "
+                                "its position was lost with etcd's data",
+                                format_take_id(take_id))};
+  }
   const Status status = co_await catalog.confirm_state(*current);
   if (!status) co_return status;
   if (is_moved(current->state)) co_return make_unreadable_take_error(current->state);
@@ -50,8 +63,8 @@ Future<Status> check_addition_allowed(TakeCatalog& catalog, TakeId take_id, Memb
 /// A deletion or erasure that overtakes the check still wins, because replicas apply it to every
 /// blob of the take.
 Future<Status> save_addition(TakeCatalog& catalog, TakeId take_id, MemberId member_id,
-                             std::vector<pb::Chunk> chunks) {
-  Status status = co_await check_addition_allowed(catalog, take_id, member_id);
+                             uint32_t max_fence_number, std::vector<pb::Chunk> chunks) {
+  Status status = co_await check_addition_allowed(catalog, take_id, member_id, max_fence_number);
   if (!status) co_return status;
   for (auto chunk = chunks.begin(); status && chunk != chunks.end();) {
     pb::AppendRequest request;
@@ -90,8 +103,11 @@ Status validate_addition(const TakeAddition& addition) {
 Future<Status> add_to_take(TakeCatalog& catalog, const TakeAddition& addition) {
   const Status status = validate_addition(addition);
   if (!status) return make_ready_future(status);
+  const std::optional<ProvenCapture>& capture = addition.proven_capture;
+  const uint32_t max_fence_number =
+      capture && capture->participant ? capture->participant->fence_number() : UINT32_MAX;
   return save_addition(catalog, addition.take_id, addition.participant.member_id(),
-                       encode_addition(addition));
+                       max_fence_number, encode_addition(addition));
 }
 
 }  // namespace cuckoo::store
