@@ -62,7 +62,7 @@ def check_guests(test: unittest.TestCase, cluster: Cluster) -> None:
         call_api("create_invitation", {"role": "host"}, room_id=room_id, idempotency_key="host")
         for _ in range(2))
     test.assertEqual(host_link, repeated_link)
-    for name in ("", " ", "a\nb", "x" * 129):
+    for name in ("", " ", "a\nb", "x" * 129, "a\x9bb", "a\u2028b", "\xa0\u3000", "\u200b"):
         response = call_operation("create_guest", {"name": name}, host_link["token"])
         test.assertEqual(response.status, 400)
     host, host_client = join_guest(cluster, host_link, "Ana")
@@ -76,6 +76,12 @@ def check_guests(test: unittest.TestCase, cluster: Cluster) -> None:
     for operation in ("create_member_invitation", "list_member_invitations"):
         test.assertEqual(call_operation(operation, bearer=guest["ticket"]).status, 403)
     test.assertEqual(call_operation("join_room", bearer=link["token"]).status, 401)
+    backend_ticket = call_api("create_ticket", {"user_id": "Ana"}, room_id=room_id)["ticket"]
+    renewal = {"name": "Ana", "previous_tickets": ["forged", backend_ticket, guest["ticket"]]}
+    test.assertEqual(call_api("create_guest", renewal, bearer=link["token"])["user_id"],
+                     guest["user_id"])
+    renewal = {"name": "Ana", "previous_tickets": [guest["ticket"]] * 17}
+    test.assertEqual(call_operation("create_guest", renewal, link["token"]).status, 400)
 
     def request_link(member: Any, take_id: str) -> Any:
         return call_operation("create_member_link", bearer=member["ticket"], take_id=take_id)

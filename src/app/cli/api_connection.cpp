@@ -78,6 +78,7 @@ void print_table(const Table& rows) {
 }
 
 std::string format_unix_ms(int64_t unix_ms) {
+  if (unix_ms == 0) return "unknown";
   return fmt::format("{:%F %T} UTC", fmt::gmtime(unix_ms / 1000));
 }
 

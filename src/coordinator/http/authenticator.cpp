@@ -78,11 +78,15 @@ Status Authenticator::verify_api_key(const http::Headers& headers) const {
 Result<pb::TicketClaims> Authenticator::verify_ticket(const http::Headers& headers) const {
   const Result<std::string> token = get_bearer_token(headers, "TICKET");
   if (!token) return token.error();
+  return parse_ticket(*token);
+}
+
+Result<pb::TicketClaims> Authenticator::parse_ticket(std::string_view token) const {
   const auto signer =
       std::ranges::find_if(secrets_.begin(), secrets_.end() - 1, [&](const auto& secret) {
-        return static_cast<bool>(protocol::verify_ticket(secret, *token));
+        return static_cast<bool>(protocol::verify_ticket(secret, token));
       });
-  return protocol::verify_ticket(*signer, *token);
+  return protocol::verify_ticket(*signer, token);
 }
 
 Result<pb::InvitationClaims> Authenticator::verify_invitation(const http::Headers& headers) const {

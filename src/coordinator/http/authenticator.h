@@ -27,6 +27,8 @@ class Authenticator {
   Status verify_api_key(const http::Headers& headers) const;
   /// Does not check the expiry.
   Result<pb::TicketClaims> verify_ticket(const http::Headers& headers) const;
+  /// Does not check the expiry.
+  [[nodiscard]] Result<pb::TicketClaims> parse_ticket(std::string_view token) const;
   /// Does not check whether it is revoked.
   Result<pb::InvitationClaims> verify_invitation(const http::Headers& headers) const;
   /// Fails with kPermissionDenied if the link is valid, but for another take.

@@ -13,6 +13,21 @@ constexpr int64_t kMaxInvitationSeconds = 7 * 24h / 1s;
 constexpr int kInvitationUsesPerSecond = 2;
 /// A full room's members each load the page twice.
 constexpr int kInvitationUseBurst = 32;
+constexpr int kMaxPreviousTickets = 16;
+
+/// Returns those of `guest`'s previous tickets that are unexpired tickets of guests of `room_id`.
+std::vector<pb::TicketClaims> parse_previous_tickets(const Authenticator& authenticator,
+                                                     const api::NewGuest& guest, RoomId room_id,
+                                                     WallTime now) {
+  std::vector<pb::TicketClaims> tickets;
+  for (const std::string& token : guest.previous_tickets()) {
+    const Result<pb::TicketClaims> claims = authenticator.parse_ticket(token);
+    if (claims && claims->room_id() == room_id && claims->invitation_id() != 0 &&
+        protocol::check_ticket_expiry(*claims, now))
+      tickets.push_back(*claims);
+  }
+  return tickets;
+}
 
 }  // namespace
 
@@ -68,9 +83,10 @@ ApiReply InvitationApi::list_invitations(ApiRequest request) {
       request.ticket ? member_reader_.read_room(*request.ticket) : read_record(request.room_id);
   const Result<pb::RoomRecord> record = co_await pending_record;
   if (!record) co_return record.error();
-  const Status status = request.ticket ? mixer::check_inviter(*record, *request.ticket) : Status();
-  if (!status) co_return status.error();
   const int64_t unix_ms = to_unix_ms(environment_.scheduler.get_wall_time());
+  const Status status =
+      request.ticket ? mixer::check_inviter(*record, *request.ticket, unix_ms) : Status();
+  if (!status) co_return status.error();
   api::InvitationList list;
   for (const pb::Invitation& invitation : record->invitations()) {
     const bool is_hidden = request.ticket && invitation.role() == pb::ROLE_HOST;
@@ -92,12 +108,22 @@ ApiReply InvitationApi::create_guest(ApiRequest request) {
   if (!body) co_return body.error();
   const Status status = check_display_text("name", body->name(), protocol::kMaxNameBytes);
   if (!status) co_return status.error();
+  if (body->previous_tickets_size() > kMaxPreviousTickets) {
+    co_return Error{ErrorCode::kInvalidArgument,
+                    fmt::format("previous_tickets must have at most {} entries, not {}",
+                                kMaxPreviousTickets, body->previous_tickets_size())};
+  }
   const Result<pb::RoomRecord> record = co_await read_inviting_room(*request.invitation_claims);
   if (!record) co_return record.error();
   const pb::Invitation& invitation = request.invitation_claims->invitation();
+  const std::vector<pb::TicketClaims> previous_tickets = parse_previous_tickets(
+      authenticator_, *body, request.room_id, environment_.scheduler.get_wall_time());
+  const pb::TicketClaims* continued =
+      mixer::find_continued_ticket(*record, previous_tickets, body->name());
   pb::TicketClaims claims;
   claims.set_room_id(request.room_id);
-  claims.set_user_id(fmt::format("guest-{:016x}", environment_.random()));
+  claims.set_user_id(continued != nullptr ? continued->user_id()
+                                          : fmt::format("guest-{:016x}", environment_.random()));
   claims.set_name(body->name());
   claims.set_is_name_public(true);
   claims.set_role(invitation.role());

@@ -252,6 +252,7 @@ ApiReply RoomApi::join_room(ApiRequest request) {
     co_return make_rate_error("a member's joins", kMemberJoinsPerSecond);
   }
   pb::RoomJoinRequest join;
+  join.set_coordinator_unix_ms(to_unix_ms(environment_.scheduler.get_wall_time()));
   *join.mutable_claims() = *request.ticket;
   *join.mutable_join() = *body;
   join.set_is_ticket_expired(!expiry);

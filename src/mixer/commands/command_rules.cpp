@@ -36,13 +36,6 @@ Error make_invalid(std::string message) {
   return {ErrorCode::kInvalidArgument, std::move(message)};
 }
 
-Status check_ticket(const pb::RoomRecord& record, const pb::TicketClaims& claims) {
-  const auto revocation = protocol::find_user_entry(record, record.revocations(), claims.user_id());
-  if (revocation != record.revocations().end() && claims.issued_sequence() < revocation->sequence())
-    return make_denial(std::string(protocol::kRevokedTicketMessage));
-  return {};
-}
-
 Status check_permission(const pb::RoomRecord& record, const pb::RoomCommandRequest& request,
                         const pb::Command& command) {
   const pb::TicketClaims& issuer = request.issuer();
@@ -60,7 +53,7 @@ Status check_permission(const pb::RoomRecord& record, const pb::RoomCommandReque
     return make_denial("only the backend may invite a host");
   if (command.kind() == pb::COMMAND_INVITE || command.kind() == pb::COMMAND_REVOKE_INVITATION ||
       command.revokes_invitation())
-    return check_inviter(record, issuer);
+    return check_inviter(record, issuer, request.coordinator_unix_ms());
   if (issuer.role() == pb::ROLE_HOST) return {};
   switch (command.kind()) {
     case pb::COMMAND_LEAVE:
@@ -320,6 +313,13 @@ pb::RoomEvent make_mixer_event(pb::CommandKind kind) {
   return event;
 }
 
+Status check_ticket(const pb::RoomRecord& record, const pb::TicketClaims& claims) {
+  const auto revocation = protocol::find_user_entry(record, record.revocations(), claims.user_id());
+  if (revocation != record.revocations().end() && claims.issued_sequence() < revocation->sequence())
+    return make_denial(std::string(protocol::kRevokedTicketMessage));
+  return {};
+}
+
 Status check_seated_member(const pb::RoomRecord& record, const pb::TicketClaims& claims) {
   if (Status status = check_ticket(record, claims); !status) return status;
   if (protocol::find_member(record.state(), claims.user_id()) != nullptr) return {};
@@ -348,6 +348,8 @@ Result<pb::RoomEvent> decide_command(const pb::RoomRecord& record,
   pb::RoomEvent event;
   *event.mutable_command() = *command;
   if (is_from_member) event.set_is_from_member(true);
+  if (command->kind() == pb::COMMAND_INVITE)
+    event.set_coordinator_unix_ms(request.coordinator_unix_ms());
   event.set_is_imposed(is_imposed(record, request, *command));
   if (event.is_imposed()) status = check_restriction_count(record, *command);
   if (!status) return status.error();
@@ -382,7 +384,7 @@ Result<pb::RoomEvent> decide_join(const pb::RoomRecord& record,
     return Error{ErrorCode::kUnauthenticated, "the ticket has expired, and its run has no seat"};
   if (const Status status = check_instance(record, claims, request.join()); !status)
     return status.error();
-  if (const Status status = check_guest_join(record, claims); !status) return status.error();
+  if (const Status status = check_guest_join(record, request); !status) return status.error();
   if (const Status status = check_singer_limits(record, request); !status) return status.error();
 
   Result<pb::Member> member =

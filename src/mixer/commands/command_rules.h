@@ -10,6 +10,9 @@
 
 namespace cuckoo::mixer {
 
+/// Fails with kPermissionDenied if the ticket is revoked.
+Status check_ticket(const pb::RoomRecord& record, const pb::TicketClaims& claims);
+
 /// Fails with kPermissionDenied if the ticket is revoked or its user has no seat.
 Status check_seated_member(const pb::RoomRecord& record, const pb::TicketClaims& claims);
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 
+#include "mixer/commands/invitations.h"
 #include "protocol/instance_hash.h"
 #include "protocol/room_state.h"
 
@@ -88,6 +89,8 @@ void add_timed_out_instance(pb::RoomRecord& record, const pb::Member& member) {
   entry.set_is_muted(member.is_muted());
   entry.set_gain_db(member.gain_db());
   entry.set_user_bucket(get_user_bucket(member.user_id()));
+  entry.set_has_outlasted_invitation(member.has_invitation_id() &&
+                                     find_invitation(record, member.invitation_id()) == nullptr);
 }
 
 }  // namespace

@@ -6,6 +6,7 @@
 
 #include "mixer/commands/command_rules.h"
 #include "mixer/commands/former_instances.h"
+#include "mixer/commands/restrictions.h"
 #include "protocol/room_state.h"
 
 namespace cuckoo::mixer {
@@ -19,6 +20,12 @@ int64_t get_unix_ms_of_tick(const pb::RoomRecord& record, Tick tick) {
   return origin_unix_ms + get_tick_start(tick).time_since_epoch() / 1ms;
 }
 
+bool is_invitation_valid(const pb::RoomRecord& record, uint32_t invitation_id,
+                         int64_t coordinator_unix_ms) {
+  const pb::Invitation* invitation = find_invitation(record, invitation_id);
+  return invitation != nullptr && coordinator_unix_ms < invitation->expires_unix_ms();
+}
+
 /// Returns 0 unless the user has a seat from an invitation.
 uint32_t get_guest_invitation_id(const pb::RoomRecord& record, const std::string& user_id) {
   const pb::Member* member = protocol::find_member(record.state(), user_id);
@@ -27,8 +34,10 @@ uint32_t get_guest_invitation_id(const pb::RoomRecord& record, const std::string
 
 void add_invitation(pb::RoomRecord& record, const pb::RoomEvent& event) {
   const pb::NewInvitation& request = event.command().new_invitation();
-  int64_t expires_unix_ms =
-      get_unix_ms_of_tick(record, event.tick()) + request.expires_in_s() * int64_t{1000};
+  const int64_t created_unix_ms = event.coordinator_unix_ms() != 0
+                                      ? event.coordinator_unix_ms()
+                                      : get_unix_ms_of_tick(record, event.tick());
+  int64_t expires_unix_ms = created_unix_ms + request.expires_in_s() * int64_t{1000};
   // Otherwise a host could keep the room open for ever.
   if (const pb::Invitation* inviter = find_invitation(record, event.command().invitation_id()))
     expires_unix_ms = std::min(expires_unix_ms, inviter->expires_unix_ms());
@@ -51,8 +60,10 @@ const pb::Invitation* find_invitation(const pb::RoomRecord& record, uint32_t inv
   return found == record.invitations().end() ? nullptr : &*found;
 }
 
-Status check_inviter(const pb::RoomRecord& record, const pb::TicketClaims& issuer) {
-  if (issuer.role() == pb::ROLE_HOST && find_invitation(record, issuer.invitation_id()) != nullptr)
+Status check_inviter(const pb::RoomRecord& record, const pb::TicketClaims& issuer,
+                     int64_t coordinator_unix_ms) {
+  if (issuer.role() == pb::ROLE_HOST &&
+      is_invitation_valid(record, issuer.invitation_id(), coordinator_unix_ms))
     return {};
   return Error{ErrorCode::kPermissionDenied,
                "only a host who came by an invitation that is still valid may manage invitations"};
@@ -72,11 +83,29 @@ Status check_invitation_state(const pb::RoomRecord& record, const pb::Command& c
   return conflict.empty() ? Status() : Error{ErrorCode::kConflict, conflict};
 }
 
-Status check_guest_join(const pb::RoomRecord& record, const pb::TicketClaims& claims) {
-  if (claims.invitation_id() == 0 || find_invitation(record, claims.invitation_id()) != nullptr ||
-      get_current_instance_id(record, claims.user_id()) != 0)
+Status check_guest_join(const pb::RoomRecord& record, const pb::RoomJoinRequest& request) {
+  const pb::TicketClaims& claims = request.claims();
+  if (claims.invitation_id() == 0 ||
+      is_invitation_valid(record, claims.invitation_id(), request.coordinator_unix_ms()) ||
+      protocol::find_member(record.state(), claims.user_id()) != nullptr)
+    return {};
+  const auto* timed_out = find_timed_out_instance(record, claims.user_id());
+  if (timed_out != nullptr && timed_out->has_outlasted_invitation() &&
+      timed_out->instance_id() == request.join().instance_id())
     return {};
   return Error{ErrorCode::kPermissionDenied, "the ticket's invitation has expired or was revoked"};
+}
+
+const pb::TicketClaims* find_continued_ticket(const pb::RoomRecord& record,
+                                              std::span<const pb::TicketClaims> previous_tickets,
+                                              const std::string& name) {
+  for (const pb::TicketClaims& ticket : previous_tickets) {
+    if (is_restricted(record, ticket.user_id())) return &ticket;
+  }
+  for (const pb::TicketClaims& ticket : previous_tickets) {
+    if (ticket.name() == name && check_ticket(record, ticket)) return &ticket;
+  }
+  return nullptr;
 }
 
 void update_invitations(pb::RoomRecord& record, const pb::RoomEvent& event) {
@@ -89,11 +118,13 @@ void update_invitations(pb::RoomRecord& record, const pb::RoomEvent& event) {
   if (command.kind() == pb::COMMAND_CLOSE) record.clear_invitations();
 }
 
-std::vector<pb::RoomEvent> list_invitation_expiries(const pb::RoomRecord& record,
-                                                    Tick current_tick) {
+std::vector<pb::RoomEvent> list_invitation_expiries(const pb::RoomRecord& record, Tick current_tick,
+                                                    WallTime wall_time) {
+  const int64_t unix_ms =
+      std::min(get_unix_ms_of_tick(record, current_tick), to_unix_ms(wall_time));
   std::vector<pb::RoomEvent> events;
   for (const pb::Invitation& invitation : record.invitations()) {
-    if (get_unix_ms_of_tick(record, current_tick) < invitation.expires_unix_ms()) continue;
+    if (unix_ms < invitation.expires_unix_ms()) continue;
     events.emplace_back(make_mixer_event(pb::COMMAND_REVOKE_INVITATION))
         .mutable_command()
         ->set_invitation_id(invitation.id());

@@ -7,9 +7,14 @@ namespace {
 
 class InvitationRulesTest : public RecordTest {
  protected:
+  [[nodiscard]] WallTime get_wall_time() const {
+    return WallTime(get_tick_start(tick).time_since_epoch() + wall_clock_step);
+  }
+
   Result<pb::RoomEvent> submit_request(pb::RoomCommandRequest request,
                                        const std::optional<pb::TicketClaims>& issuer) {
     if (issuer) *request.mutable_issuer() = *issuer;
+    request.set_coordinator_unix_ms(to_unix_ms(get_wall_time()));
     return apply_decision(decide_command(record, request));
   }
 
@@ -41,14 +46,19 @@ class InvitationRulesTest : public RecordTest {
     return claims;
   }
 
-  Result<pb::RoomEvent> join_guest(const pb::TicketClaims& claims) {
+  Result<pb::RoomEvent> join_guest(const pb::TicketClaims& claims,
+                                   uint64_t resumed_instance_id = 0) {
     pb::RoomJoinRequest request;
     *request.mutable_claims() = claims;
-    request.mutable_join()->set_instance_id(++last_instance_id);
+    request.set_coordinator_unix_ms(to_unix_ms(get_wall_time()));
+    request.mutable_join()->set_instance_id(resumed_instance_id != 0 ? resumed_instance_id
+                                                                     : ++last_instance_id);
+    request.mutable_join()->set_is_resumption(resumed_instance_id != 0);
     return apply_decision(decide_join(record, request));
   }
 
   uint64_t last_instance_id = 100;
+  Duration wall_clock_step{};
 };
 
 TEST_F(InvitationRulesTest, RevocationRefusesNewSeatsAndKeepsExistingOnes) {
@@ -57,12 +67,64 @@ TEST_F(InvitationRulesTest, RevocationRefusesNewSeatsAndKeepsExistingOnes) {
   const pb::TicketClaims timed_out = make_guest("timed-out", id);
   const pb::TicketClaims absent = make_guest("absent", id);
   ASSERT_TRUE(join_guest(seated) && join_guest(timed_out));
+  const uint64_t timed_out_instance_id = last_instance_id;
   time_out_seat("timed-out");
   ASSERT_TRUE(revoke_invitation(id));
   EXPECT_TRUE(join_guest(absent).has_error(ErrorCode::kPermissionDenied));
   EXPECT_TRUE(join_guest(seated));
-  EXPECT_TRUE(join_guest(timed_out));
+  EXPECT_TRUE(join_guest(timed_out).has_error(ErrorCode::kPermissionDenied));
+  EXPECT_TRUE(join_guest(timed_out, timed_out_instance_id).has_error(ErrorCode::kPermissionDenied));
   EXPECT_TRUE(revoke_invitation(id).has_error(ErrorCode::kConflict));
+}
+
+TEST_F(InvitationRulesTest, OnlyTheRunThatWasSeatedAtTheRevocationResumesAfterATimeout) {
+  const uint32_t id = create_invitation(pb::ROLE_SINGER)->sequence();
+  const pb::TicketClaims guest = make_guest("guest", id);
+  ASSERT_TRUE(join_guest(guest) && revoke_invitation(id));
+  const uint64_t instance_id = last_instance_id;
+  for (int outage_count = 0; outage_count < 2; ++outage_count) {
+    time_out_seat("guest");
+    EXPECT_TRUE(join_guest(guest).has_error(ErrorCode::kPermissionDenied));
+    EXPECT_TRUE(join_guest(guest, instance_id));
+  }
+}
+
+TEST_F(InvitationRulesTest, NewTicketContinuesARestrictedUserOrOneWithTheSameName) {
+  const uint32_t id = create_invitation(pb::ROLE_SINGER)->sequence();
+  std::vector tickets{make_guest("first", id), make_guest("second", id)};
+  tickets[0].set_name("Ana");
+  tickets[1].set_name("Ben");
+  ASSERT_TRUE(join_guest(tickets[0]) && join_guest(tickets[1]));
+  EXPECT_EQ(find_continued_ticket(record, tickets, "Ben"), &tickets[1]);
+  EXPECT_EQ(find_continued_ticket(record, tickets, "Cy"), nullptr);
+  ASSERT_TRUE(send_command(pb::COMMAND_REMOVE, "first"));
+  EXPECT_EQ(find_continued_ticket(record, tickets, "Ana"), nullptr);
+  ASSERT_TRUE(send_command(pb::COMMAND_SET_MUTED, "second", true));
+  EXPECT_EQ(find_continued_ticket(record, tickets, "Cy"), &tickets[1]);
+  ASSERT_TRUE(send_command(pb::COMMAND_REMOVE, "second"));
+  EXPECT_EQ(find_continued_ticket(record, tickets, "Ana"), &tickets[1]);
+}
+
+TEST_F(InvitationRulesTest, InvitationsFollowAForwardStepOfTheWallClocks) {
+  const pb::TicketClaims host = make_guest("host", create_invitation(pb::ROLE_HOST)->sequence());
+  const pb::TicketClaims guest =
+      make_guest("guest", create_invitation(pb::ROLE_SINGER)->sequence());
+  ASSERT_TRUE(join_guest(host));
+  wall_clock_step = 1h;
+  EXPECT_TRUE(join_guest(guest).has_error(ErrorCode::kPermissionDenied));
+  EXPECT_TRUE(
+      create_invitation(pb::ROLE_SINGER, 100, host).has_error(ErrorCode::kPermissionDenied));
+  const uint32_t id = create_invitation(pb::ROLE_SINGER, 100)->sequence();
+  EXPECT_EQ(find_invitation(record, id)->expires_unix_ms(), to_unix_ms(get_wall_time() + 100s));
+  EXPECT_TRUE(join_guest(make_guest("guest", id)));
+}
+
+TEST_F(InvitationRulesTest, InvitationLastsItsLifetimeAfterABackwardStepOfTheWallClocks) {
+  tick += 2h / kFrameDuration;
+  wall_clock_step = -1h;
+  ASSERT_TRUE(create_invitation(pb::ROLE_SINGER, 10));
+  EXPECT_TRUE(list_invitation_expiries(record, tick + 499, get_wall_time() + 9980ms).empty());
+  EXPECT_EQ(list_invitation_expiries(record, tick + 500, get_wall_time() + 10s).size(), 1);
 }
 
 TEST_F(InvitationRulesTest, RemovalRevokesOnlyTheGuestsInvitationAndSpareTickets) {
@@ -102,8 +164,9 @@ TEST_F(InvitationRulesTest, ExpiryFreesAnEntryOfTheLimitedList) {
   for (int count = 1; count < kMaxInvitations; ++count)
     ASSERT_TRUE(create_invitation(pb::ROLE_SINGER));
   EXPECT_TRUE(create_invitation(pb::ROLE_SINGER).has_error(ErrorCode::kConflict));
-  EXPECT_TRUE(list_invitation_expiries(record, tick + 499).empty());
-  const std::vector<pb::RoomEvent> expiries = list_invitation_expiries(record, tick + 500);
+  EXPECT_TRUE(list_invitation_expiries(record, tick + 499, get_wall_time() + 1h).empty());
+  const std::vector<pb::RoomEvent> expiries =
+      list_invitation_expiries(record, tick + 500, get_wall_time() + 1h);
   ASSERT_EQ(expiries.size(), 1);
   ASSERT_TRUE(apply_decision(expiries[0]));
   EXPECT_EQ(find_invitation(record, id), nullptr);

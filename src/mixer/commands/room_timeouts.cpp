@@ -221,14 +221,16 @@ std::optional<pb::RoomEvent> RoomTimeouts::get_due_stop(const pb::RoomRecord& re
 }
 
 std::vector<pb::RoomEvent> RoomTimeouts::list_due_events(const pb::RoomRecord& record,
-                                                         Tick current_tick) const {
+                                                         Tick current_tick,
+                                                         WallTime wall_time) const {
   std::vector<pb::RoomEvent> events;
   if (auto stop = get_due_stop(record, current_tick)) events.push_back(std::move(*stop));
   for (const pb::TakeDescription& take : record.open_takes()) {
     if (!is_seal_due(take, current_tick)) continue;
     events.push_back(make_seal_event(take));
   }
-  std::ranges::move(list_invitation_expiries(record, current_tick), std::back_inserter(events));
+  std::ranges::move(list_invitation_expiries(record, current_tick, wall_time),
+                    std::back_inserter(events));
   if (!may_time_out() || record.state().is_closed()) return events;
   for (const pb::Member& member : record.state().members()) {
     const SeatTimer& timer = seat_timers_.at(member.seat_index());

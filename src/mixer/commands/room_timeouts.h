@@ -45,9 +45,9 @@ class RoomTimeouts {
   void import_timers(const pb::RoomTimers& timers);
 
   /// Returns the events that are due. They are valid together, after `record`, which may be newer
-  /// than the last observation.
-  [[nodiscard]] std::vector<pb::RoomEvent> list_due_events(const pb::RoomRecord& record,
-                                                           Tick current_tick) const;
+  /// than the last observation. Without `wall_time`, the room clock alone expires invitations.
+  [[nodiscard]] std::vector<pb::RoomEvent> list_due_events(
+      const pb::RoomRecord& record, Tick current_tick, WallTime wall_time = WallTime::max()) const;
 
   /// Returns `take` with what this mixer has seen of its participants.
   [[nodiscard]] pb::TakeDescription describe_take(pb::TakeDescription take) const;

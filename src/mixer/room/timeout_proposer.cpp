@@ -14,7 +14,8 @@ void TimeoutProposer::propose_due_events() {
   // The stop of a song that is over surprises no member who is still with the former mixers.
   if (is_recovering() && !is_song_over()) return;
   const auto list_events = [this](const pb::RoomRecord& record) {
-    return timeouts_.list_due_events(record, get_tick_at(room_.get_room_time()));
+    return timeouts_.list_due_events(record, get_tick_at(room_.get_room_time()),
+                                     room_.get_context().environment.scheduler.get_wall_time());
   };
   // Each event is decided in its turn, because commands can be waiting before it.
   const auto proposal = [list_events](const pb::RoomRecord& record) -> Result<pb::RoomEvent> {
