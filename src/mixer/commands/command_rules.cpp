@@ -385,6 +385,7 @@ Result<pb::RoomEvent> decide_join(const pb::RoomRecord& record,
   if (const Status status = check_instance(record, claims, request.join()); !status)
     return status.error();
   if (const Status status = check_guest_join(record, request); !status) return status.error();
+  if (const Status status = check_host_seat(record, request); !status) return status.error();
   if (const Status status = check_singer_limits(record, request); !status) return status.error();
 
   Result<pb::Member> member =

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <utility>
 
 #include "mixer/commands/command_rules.h"
 #include "mixer/commands/former_instances.h"
@@ -94,6 +95,29 @@ Status check_guest_join(const pb::RoomRecord& record, const pb::RoomJoinRequest&
       timed_out->instance_id() == request.join().instance_id())
     return {};
   return Error{ErrorCode::kPermissionDenied, "the ticket's invitation has expired or was revoked"};
+}
+
+Status check_host_seat(const pb::RoomRecord& record, const pb::RoomJoinRequest& request) {
+  const pb::RoomState& state = record.state();
+  const pb::TicketClaims& claims = request.claims();
+  const auto invites_host = [&](const pb::Invitation& invitation) {
+    return invitation.role() == pb::ROLE_HOST &&
+           request.coordinator_unix_ms() < invitation.expires_unix_ms();
+  };
+  const bool takes_last_seat =
+      protocol::find_member(state, claims.user_id()) == nullptr &&
+      std::cmp_equal(state.members_size() + 1, state.settings().seat_count());
+  const bool needs_host =
+      state.settings().only_hosts_command() &&
+      std::ranges::count(state.members(), pb::ROLE_HOST, &pb::Member::role) == 0 &&
+      std::ranges::any_of(record.invitations(), invites_host);
+  if (!takes_last_seat || !needs_host || claims.invitation_id() == 0 ||
+      claims.role() == pb::ROLE_HOST)
+    return {};
+  return Error{
+      ErrorCode::kConflict,
+      fmt::format("{} seats of the room are taken, and the last one is reserved for a host",
+                  state.members_size())};
 }
 
 const pb::TicketClaims* find_continued_ticket(const pb::RoomRecord& record,

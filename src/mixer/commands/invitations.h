@@ -29,6 +29,10 @@ Status check_invitation_state(const pb::RoomRecord& record, const pb::Command& c
 /// If that seat times out, only the run that held it can resume.
 Status check_guest_join(const pb::RoomRecord& record, const pb::RoomJoinRequest& request);
 
+/// In a room that only hosts control, no other guest gets the last seat while a host who could come
+/// by an invitation has none. Nobody in a full room could otherwise play, or make room for a host.
+Status check_host_seat(const pb::RoomRecord& record, const pb::RoomJoinRequest& request);
+
 /// Returns the one of a guest's `previous_tickets` whose user id a new ticket for `name` keeps, or
 /// null. A host's mute or gain is bound to the user id, so a restricted user keeps it under any
 /// name.

@@ -89,6 +89,19 @@ TEST_F(InvitationRulesTest, OnlyTheRunThatWasSeatedAtTheRevocationResumesAfterAT
   }
 }
 
+TEST_F(InvitationRulesTest, LastSeatIsReservedForAnInvitedHostOfARoomThatOnlyHostsControl) {
+  record.mutable_state()->mutable_settings()->set_only_hosts_command(true);
+  const uint32_t host_id = create_invitation(pb::ROLE_HOST)->sequence();
+  const uint32_t id = create_invitation(pb::ROLE_SINGER)->sequence();
+  ASSERT_TRUE(join_guest(make_guest("first", id)) && join_guest(make_guest("second", id)));
+  EXPECT_TRUE(join_guest(make_guest("third", id)).has_error(ErrorCode::kConflict));
+  EXPECT_TRUE(join_guest(make_guest("second", id)));
+  ASSERT_TRUE(join_guest(make_guest("host", host_id)) && send_command(pb::COMMAND_REMOVE, "first"));
+  EXPECT_TRUE(join_guest(make_guest("third", id)));
+  ASSERT_TRUE(send_command(pb::COMMAND_REMOVE, "host") && revoke_invitation(host_id));
+  EXPECT_TRUE(join_guest(make_guest("fourth", id)));
+}
+
 TEST_F(InvitationRulesTest, NewTicketContinuesARestrictedUserOrOneWithTheSameName) {
   const uint32_t id = create_invitation(pb::ROLE_SINGER)->sequence();
   std::vector tickets{make_guest("first", id), make_guest("second", id)};
