@@ -10,6 +10,20 @@ import { runAction } from "./messages.js";
 const FRAME_MS = 20;
 /** Keeps a long list of songs within a member's rate limit. */
 const PAGE_INTERVAL_MS = 250;
+/** A room applies 3 playback commands a second. */
+const SEEK_INTERVAL_MS = 400;
+
+/**
+ * Resolves with the value of the button that closes the dialog, which is empty for a cancellation.
+ * @param {string} selector
+ * @returns {Promise<string>}
+ */
+function showDialog(selector) {
+  const dialog = /** @type {HTMLDialogElement} */ (getElement(selector));
+  dialog.returnValue = "";
+  dialog.showModal();
+  return new Promise((resolve) => (dialog.onclose = () => resolve(dialog.returnValue)));
+}
 
 /** What only a host sees. The server checks each right by itself. */
 export class HostControls {
@@ -19,6 +33,9 @@ export class HostControls {
   #songs = [];
   /** @type {Invitation[]} */
   #guestInvitations = [];
+  /** The newest position that is not sent yet. @type {number | null} */
+  #pendingSeekMs = null;
+  #isSendingSeek = false;
 
   /**
    * @param {Client} client
@@ -39,7 +56,9 @@ export class HostControls {
     const slider = getInput("#position");
     slider.oninput = () => (songView.isSeeking = true);
     slider.onchange = async () => {
-      await runAction(getElement("#progress"), () => client.seek(slider.valueAsNumber));
+      this.#pendingSeekMs = slider.valueAsNumber;
+      if (this.#isSendingSeek) return;
+      await this.#sendSeeks();
       songView.isSeeking = false;
     };
     // A drag that ends where it began has no "change".
@@ -64,10 +83,23 @@ export class HostControls {
       "#pause": room.playback === "playing",
       "#stop": room.playback !== "stopped",
       "#song-choice": room.playback === "stopped",
+      "#unmute-note": room.members.some((member) => member.isMuted && !member.isSelf),
     });
     const choice = getInput("#song-choice");
     if (!choice.disabled && choice.value !== (room.song?.id ?? ""))
       choice.value = room.song?.id ?? "";
+  }
+
+  /** A held arrow key changes the slider many times a second. */
+  async #sendSeeks() {
+    this.#isSendingSeek = true;
+    while (this.#pendingSeekMs !== null) {
+      const positionMs = this.#pendingSeekMs;
+      this.#pendingSeekMs = null;
+      await runAction(getElement("#progress"), () => this.#client.seek(positionMs));
+      await new Promise((resolve) => setTimeout(resolve, SEEK_INTERVAL_MS));
+    }
+    this.#isSendingSeek = false;
   }
 
   async #listSongs() {
@@ -114,6 +146,7 @@ export class HostControls {
 
   async #replaceLink() {
     await this.#readLink();
+    if (this.#guestInvitations.length > 0 && !(await showDialog("#link-replacement"))) return;
     for (const { invitation_id: id } of this.#guestInvitations)
       await callApi(this.#ticket, "member/commands", {
         kind: "revoke_invitation",
@@ -124,7 +157,7 @@ export class HostControls {
   }
 
   /** @param {Element} target */
-  #handleMemberClick(target) {
+  async #handleMemberClick(target) {
     const action = target.getAttribute("data-action");
     const userId = target.closest("li")?.dataset.userId;
     const member = this.#client.getStatus().room?.members.find((entry) => entry.userId === userId);
@@ -132,13 +165,10 @@ export class HostControls {
     const list = getElement("#members");
     if (action !== "Remove")
       return runAction(list, () => this.#client.setMemberMuted(member.userId, action === "Mute"));
-    const dialog = /** @type {HTMLDialogElement} */ (getElement("#removal"));
     setText("#removal-name", member.name);
-    dialog.returnValue = "";
-    dialog.onclose = () =>
-      dialog.returnValue &&
-      runAction(list, () => this.#removeMember(member.userId, dialog.returnValue === "revoke"));
-    dialog.showModal();
+    setVisible({ "#removal-host-warning": member.role === "host" });
+    const choice = await showDialog("#removal");
+    if (choice) await runAction(list, () => this.#removeMember(member.userId, choice === "revoke"));
   }
 
   /**

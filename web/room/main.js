@@ -1,15 +1,16 @@
 // From an invitation's link to a seat: the name, the microphone check and the join.
-/** @import { Visit } from "./types.js" */
+/** @import { InvitationLink, Visit } from "./types.js" */
 /** @typedef {typeof import("../../browser/src/types.js")} ClientPackage */
 
 import { getElement, showError } from "../console/dom.js";
 import { ApiError, callApi } from "./api.js";
 import { getInput, setAction, setText, setVisible } from "./elements.js";
+import { isCredentialRefused, requestTicket } from "./guest_tickets.js";
 import { describeError, runAction } from "./messages.js";
 import { startMicrophoneCheck } from "./microphone_check.js";
 import { runStage } from "./stage.js";
 import { renderTakes } from "./take_list.js";
-import { loadVisit, saveVisit } from "./visits.js";
+import { listVisits } from "./visits.js";
 
 const ROLE_DESCRIPTIONS = {
   host: "You're the host: you pick the songs, and start them.",
@@ -30,8 +31,10 @@ function showScreen(name) {
   setVisible({ "#room": name === "stage", "#leave": name === "stage" });
 }
 
-/** @param {Visit} visit */
-function renderUserIds({ namesByUserId }) {
+/** @param {Visit[]} visits Newest first. */
+function renderVisits(visits) {
+  renderTakes(visits);
+  const namesByUserId = Object.assign({}, ...visits.map((visit) => visit.namesByUserId).reverse());
   const entries = Object.entries(namesByUserId).map(([userId, name]) => `${userId} (${name})`);
   const subject = entries.length > 1 ? "these ids" : "this id";
   setText(
@@ -55,52 +58,52 @@ async function loadClientPackage() {
   });
 }
 
-/** @returns {Promise<Visit>} */
+/** @returns {Promise<InvitationLink>} */
 async function openInvitation() {
   if (!/^[\w-]+$/.test(token)) throw new ApiError({ code: "unauthenticated", message: "no token" });
-  const visit = loadVisit(token);
-  renderTakes(visit?.takes ?? []);
-  if (visit) renderUserIds(visit);
+  const visits = listVisits({ token });
+  renderVisits(visits);
   try {
-    const { role } = await callApi(token, "invitation");
-    return visit ?? { role, name: "", namesByUserId: {}, takes: [] };
+    const { role, room_id: roomId } = await callApi(token, "invitation");
+    return { token, role, roomId };
   } catch (/** @type {any} */ error) {
     // A guest's seat outlasts the invitation.
-    if (visit?.guest && error.code !== "not_found") return visit;
-    throw error;
+    const visit = visits.find(
+      ({ tokens, guest }) => tokens.includes(token) && guest && guest.expires_unix_ms > Date.now(),
+    );
+    if (!visit || error.code === "not_found") throw error;
+    return { token, role: visit.role, roomId: visit.roomId };
   }
 }
 
 /**
  * @param {ClientPackage} clientPackage
- * @param {Visit} visit
+ * @param {InvitationLink} link
+ * @param {string} name
  */
-async function joinRoom(clientPackage, visit) {
-  const save = () => saveVisit(token, visit);
-  const microphone = visit.role === "listener" ? false : undefined;
+async function joinRoom(clientPackage, link, name) {
+  const microphone = link.role === "listener" ? false : undefined;
   const client = await clientPackage.createClient({ coordinators, microphone });
   const timer = setTimeout(() => client.close(), JOIN_TIMEOUT_MS);
-  let guest;
+  let attendance;
   try {
-    guest = visit.guest ?? (await callApi(token, "invitation/guests", { name: visit.name }));
-    // Another ticket gets no link to the takes that an earlier one attended.
-    if (!visit.guest) visit.takes = visit.takes.filter(({ sharePath }) => sharePath);
-    visit.guest = guest;
-    visit.namesByUserId[guest.user_id] = visit.name;
-    save();
-    await client.join(guest.ticket);
+    const { visit, ticket, invitationError } = await requestTicket(link, name);
+    attendance = { link, visit, ticket };
+    // Before the join, so that no frame is captured without them.
+    client.setMuted(Boolean(visit.isSelfMuted));
+    if (visit.timingOffsetMs) client.setTimingOffset(visit.timingOffsetMs);
+    await client.join(ticket).catch((error) => {
+      throw isCredentialRefused(error) ? (invitationError ?? error) : error;
+    });
   } catch (error) {
     await client.close();
-    forgetRefusedTicket(visit, error);
     throw error;
   } finally {
     clearTimeout(timer);
+    renderVisits(listVisits(link));
   }
-  renderUserIds(visit);
   showScreen("stage");
-  const attendance = { role: visit.role, ticket: guest.ticket, takes: visit.takes, save };
   runStage(client, attendance).then(({ error, hasLeft }) => {
-    forgetRefusedTicket(visit, error);
     setText("#ended-title", error || hasLeft ? "You have left the room" : "The room has closed");
     setVisible({ "#join-again": Boolean(error) || hasLeft });
     showError(error ? describeError(error) : "");
@@ -109,26 +112,14 @@ async function joinRoom(clientPackage, visit) {
 }
 
 /**
- * @param {Visit} visit
- * @param {any} error
- */
-function forgetRefusedTicket(visit, error) {
-  if (error?.code !== "unauthenticated" && !/revoked|removed/.test(error?.message ?? "")) return;
-  delete visit.guest;
-  saveVisit(token, visit);
-}
-
-/**
  * @param {ClientPackage} clientPackage
- * @param {Visit} visit
+ * @param {InvitationLink} link
  */
-async function submitName(clientPackage, visit) {
+async function submitName(clientPackage, link) {
   const name = getInput("#name").value.trim();
-  if (name !== visit.name) delete visit.guest;
-  visit.name = name;
-  const join = () => joinRoom(clientPackage, visit);
+  const join = () => joinRoom(clientPackage, link, name);
   setAction("#join-again", join);
-  if (visit.role === "listener") return join();
+  if (link.role === "listener") return join();
   const stopCheck = await startMicrophoneCheck();
   setAction("#join", () => {
     stopCheck();
@@ -147,13 +138,16 @@ async function startPage() {
   pendingPackage
     .then(({ uploadSpool }) => uploadSpool({ coordinators, timeoutMs: Infinity }))
     .catch(console.warn);
-  const visit = await openInvitation();
+  const link = await openInvitation();
+  const visits = listVisits(link);
+  renderVisits(visits);
+  addEventListener("storage", () => renderVisits(listVisits(link)));
   const clientPackage = await pendingPackage;
-  setText("#role-description", ROLE_DESCRIPTIONS[visit.role]);
-  getInput("#name").value = visit.name;
+  setText("#role-description", ROLE_DESCRIPTIONS[link.role]);
+  getInput("#name").value = visits.find(({ role }) => role === link.role)?.name ?? "";
   getElement("#name-form").onsubmit = (event) => {
     event.preventDefault();
-    runAction(getElement("#name-form button"), () => submitName(clientPackage, visit));
+    runAction(getElement("#name-form button"), () => submitName(clientPackage, link));
   };
   showScreen("name-form");
 }

@@ -67,9 +67,14 @@ export class MemberList {
         this.#voiceTimesByUserId.set(member.userId, performance.now());
       const health =
         member.isSelf && !isConnected ? OFFLINE : this.#linksByUserId.get(member.userId)?.health;
-      const labels = [member.isSelf && "you", member.role !== "singer" && member.role].filter(
-        Boolean,
+      const hasSharedName = room.members.some(
+        (other) => other !== member && other.name === member.name,
       );
+      const labels = [
+        member.isSelf && "you",
+        member.role !== "singer" && member.role,
+        hasSharedName && `id …${member.userId.slice(-4)}`,
+      ].filter(Boolean);
       const description = createElement(
         "div",
         {},

@@ -7,7 +7,8 @@ const MICROPHONE_DENIED =
   "The microphone is blocked. Allow it for this site in your browser's settings, and try again.";
 
 /**
- * The first pattern that matches "CODE: MESSAGE" applies.
+ * The first pattern that matches "CODE: MESSAGE" applies. This only chooses the wording: what the
+ * page does depends on an error's code alone.
  * @type {[RegExp, string][]}
  */
 const MESSAGES = [
@@ -30,9 +31,15 @@ const MESSAGES = [
     "This link no longer works. Ask the host for a new one.",
   ],
   [/^permission_denied: .*removed/, "You were removed from the room."],
-  [/no seat from an invitation/, "This member has left, or did not come by a link."],
-  [/undo a host's mute/, "The host has muted you. Only a host can unmute you."],
-  [/another app instance|replaced/, "You have joined the room from another tab."],
+  [/^conflict: .*no seat from an invitation/, "This member has left, or did not come by a link."],
+  [
+    /^permission_denied: .*undo a host's mute/,
+    "The host has muted you. Only a host can unmute you.",
+  ],
+  [
+    /^(permission_denied|conflict): .*(another app instance|replaced)/,
+    "You have joined the room from another tab.",
+  ],
   [
     /^conflict: .*seats of the room are taken/,
     "The room is full. Try again when someone has left.",
@@ -50,10 +57,14 @@ const MESSAGES = [
     /frames were not captured/,
     "Your microphone or sound stopped during a song, so a part of your voice is missing from that recording.",
   ],
+  [/^invalid_argument: name /, "Enter a name that is not blank or too long."],
   [/^rate_limited/, "That was too fast. Wait a moment, and try again."],
   [/^unavailable|^no_capacity/, UNREACHABLE],
   [/^unknown_outcome/, "The server did not confirm that. Check your connection."],
 ];
+
+/** Of the last action, if it failed. */
+let actionErrorCode = "";
 
 /** @param {any} error */
 export function describeError(error) {
@@ -74,12 +85,24 @@ export function describeError(error) {
  */
 export async function runAction(control, action) {
   showError("");
+  actionErrorCode = "";
   control.toggleAttribute("disabled", true);
   try {
     await action();
-  } catch (error) {
+  } catch (/** @type {any} */ error) {
+    actionErrorCode = error.code;
     showError(describeError(error));
   } finally {
     control.toggleAttribute("disabled", false);
   }
+}
+
+/**
+ * Hides the failure of the last action if it has one of `codes`, because its cause has ended.
+ * @param {string[]} codes
+ */
+export function clearError(...codes) {
+  if (!codes.includes(actionErrorCode)) return;
+  actionErrorCode = "";
+  showError("");
 }

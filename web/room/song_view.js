@@ -29,6 +29,8 @@ function describeSongState(room, loader) {
 export class SongView {
   /** Set while a host drags the slider. */
   isSeeking = false;
+  /** The client of a closed room runs until its takes are saved. */
+  isRoomClosed = false;
 
   /**
    * @param {Client} client
@@ -47,7 +49,12 @@ export class SongView {
       "#song-title",
       loader.song?.title ?? (room.song ? "Song" : room.takeId ? "A cappella" : "No song yet"),
     );
-    setText("#song-state", describeSongState(room, loader));
+    setText(
+      "#song-state",
+      this.isRoomClosed
+        ? "The room has closed. Saving the recordings…"
+        : describeSongState(room, loader),
+    );
     setText("#elapsed", formatTime(positionMs));
     setText("#duration", formatTime(durationMs));
     setVisible({ "#progress": durationMs > 0, "#lyrics": lines.length > 0 });

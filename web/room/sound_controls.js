@@ -1,6 +1,8 @@
 /** @import { Client, Status } from "../../browser/src/types.js" */
+/** @import { Visit } from "./types.js" */
 
 import { getInput, setAction, setText, setVisible } from "./elements.js";
+import { updateVisit } from "./visits.js";
 
 /** @param {Status} status */
 function describeTiming({ timing }) {
@@ -26,32 +28,34 @@ async function requestMicrophonePermission() {
   for (const track of stream.getTracks()) track.stop();
 }
 
-/** The member's own mute and timing. */
+/** The member's own sound and timing. */
 export class SoundControls {
   #client;
 
   /**
    * @param {Client} client
+   * @param {Visit} visit
    * @param {boolean} isSinger
    */
-  constructor(client, isSinger) {
+  constructor(client, visit, isSinger) {
     this.#client = client;
     this.isSinger = isSinger;
-    setVisible({ "#mute": isSinger, "#timing": isSinger });
-    setAction("#mute", () => this.#toggleMute());
+    setVisible({ "#timing": isSinger });
     setAction("#calibrate", () => this.#calibrate());
     setAction("#resume-audio", () => client.audioContext.resume());
     setAction("#allow-microphone", requestMicrophonePermission);
     const slider = getInput("#offset");
-    slider.oninput = () => client.setTimingOffset(slider.valueAsNumber);
-    if (slider.valueAsNumber !== 0) client.setTimingOffset(slider.valueAsNumber);
+    slider.valueAsNumber = visit.timingOffsetMs ?? 0;
+    slider.oninput = () => {
+      client.setTimingOffset(slider.valueAsNumber);
+      updateVisit(visit, (stored) => (stored.timingOffsetMs = slider.valueAsNumber));
+    };
   }
 
   /** @param {Status} status */
   render(status) {
     const warning = this.isSinger ? findSoundWarning(status) : "";
     setText("#sound-warning", warning);
-    setText("#mute", this.#isMuted() ? "Unmute me" : "Mute me");
     setText("#timing-state", `· ${describeTiming(status)}`);
     setText("#offset-value", `${status.timing.offsetMs} ms`);
     setVisible({
@@ -59,24 +63,6 @@ export class SoundControls {
       "#resume-audio": this.#client.audioContext.state !== "running",
       "#allow-microphone": status.microphoneError !== null,
     });
-  }
-
-  #getSelf() {
-    return this.#client.getStatus().room?.members.find((member) => member.isSelf);
-  }
-
-  #isMuted() {
-    return this.#client.getStatus().isMuted || Boolean(this.#getSelf()?.isMuted);
-  }
-
-  /** The local mute works without a connection, and the room's tells the others. */
-  async #toggleMute() {
-    const shouldMute = !this.#isMuted();
-    const self = this.#getSelf();
-    if (shouldMute) this.#client.setMuted(true);
-    if (self && self.isMuted !== shouldMute)
-      await this.#client.setMemberMuted(self.userId, shouldMute);
-    this.#client.setMuted(shouldMute);
   }
 
   async #calibrate() {

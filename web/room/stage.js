@@ -5,10 +5,12 @@ import { runPeriodically } from "./api.js";
 import { getInput, setAction, setVisible } from "./elements.js";
 import { HostControls } from "./host_controls.js";
 import { MemberList } from "./member_list.js";
+import { clearError } from "./messages.js";
+import { MuteControl } from "./mute_control.js";
 import { SongLoader } from "./song_loader.js";
 import { SongView } from "./song_view.js";
 import { SoundControls } from "./sound_controls.js";
-import { noteTake, requestTakeLinks } from "./take_list.js";
+import { TakeLinks } from "./take_list.js";
 
 /** Longer than a failover, or the handshake after a join. */
 const CONNECTION_WARNING_DELAY_MS = 2000;
@@ -36,16 +38,20 @@ function keepScreenOn(signal) {
  * @returns {Promise<{ error: CuckooError | null, hasLeft: boolean }>}
  */
 export async function runStage(client, attendance) {
-  const { role, ticket } = attendance;
+  const { visit, ticket } = attendance;
+  const { role } = visit;
   const controller = new AbortController();
   const { signal } = controller;
   const loader = new SongLoader(client, ticket);
   const songView = new SongView();
   const memberList = new MemberList();
-  const soundControls = new SoundControls(client, role !== "listener");
+  const soundControls = new SoundControls(client, visit, role !== "listener");
+  const muteControl = new MuteControl(client, visit, role !== "listener");
   const hostControls = role === "host" ? new HostControls(client, ticket, songView) : null;
-  const requestLinks = () => requestTakeLinks(attendance, client.getStatus().room?.takeId);
+  const takeLinks = new TakeLinks(attendance);
+  const requestLinks = () => takeLinks.requestLinks(client.getStatus().room?.takeId);
   let connectedTimeMs = performance.now();
+  let wasConnected = false;
   let hasLeft = false;
 
   const render = () => {
@@ -53,12 +59,15 @@ export async function runStage(client, attendance) {
     const { room } = status;
     if (!room) return;
     loader.update().catch(console.warn);
-    noteTake(attendance, room, loader.song?.title ?? "Recording");
+    takeLinks.noteTake(room, loader.song?.title ?? "Recording");
     songView.render(client, room, loader);
     memberList.render(client, room);
     soundControls.render(status);
+    muteControl.render(status);
     hostControls?.render(room);
-    if (status.link.isConnected) connectedTimeMs = performance.now();
+    if (status.link.isConnected && !wasConnected) clearError("unavailable", "unknown_outcome");
+    wasConnected = status.link.isConnected;
+    if (wasConnected) connectedTimeMs = performance.now();
     setVisible({
       "#connection": performance.now() - connectedTimeMs > CONNECTION_WARNING_DELAY_MS,
     });
@@ -76,7 +85,11 @@ export async function runStage(client, attendance) {
   runPeriodically(() => memberList.refreshLinks(ticket), LINK_REPORT_INTERVAL_MS, signal);
   runPeriodically(requestLinks, TAKE_LINK_INTERVAL_MS, signal);
   if (hostControls) runPeriodically(() => hostControls.refresh(), HOST_REFRESH_INTERVAL_MS, signal);
-  client.on("command", ({ kind }) => kind === "close" && requestLinks().catch(console.warn));
+  client.on("command", ({ kind }) => {
+    if (kind !== "close") return;
+    songView.isRoomClosed = true;
+    requestLinks().catch(console.warn);
+  });
   client.on("command", ({ kind, isCapturePositionUnknown }) => {
     if (hostControls && (isCapturePositionUnknown || kind === "play"))
       setVisible({ "#offline-capture": isCapturePositionUnknown });

@@ -26,21 +26,48 @@ export interface MemberLink {
   link?: { round_trip_us: number; mixed_frames: number; concealed_frames: number };
 }
 
-/** What this browser remembers of one invitation. */
+export interface Guest {
+  user_id: string;
+  ticket: string;
+  expires_unix_ms: number;
+}
+
+/** The invitation by which the page was opened. */
+export interface InvitationLink {
+  token: string;
+  role: Invitation["role"];
+  roomId?: string;
+}
+
+/** What this browser remembers of one user id. */
 export interface Visit {
+  /** In localStorage. */
+  key: string;
+  roomId?: string;
+  /** Of the invitations that issued its tickets. */
+  tokens: string[];
   role: Invitation["role"];
   name: string;
-  guest?: { user_id: string; ticket: string; expires_unix_ms: number };
-  /** Each new ticket has a new user id, and an erasure needs all of them. */
+  /** The newest ticket. Only an earlier release's visit can lack it. */
+  guest?: Guest;
+  /** An erasure needs every id. An earlier release's visit can have several. */
   namesByUserId: Record<string, string>;
-  takes: { takeId: string; title: string; sharePath?: string; editPath?: string }[];
+  takes: {
+    takeId: string;
+    title: string;
+    /** Until there is a link. Only a ticket from before the take's stop gets one. */
+    ticket?: string;
+    sharePath?: string;
+    editPath?: string;
+  }[];
+  joinUnixMs: number;
+  isSelfMuted?: boolean;
+  timingOffsetMs?: number;
 }
 
 /** A visit of a guest who has joined. */
 export interface Attendance {
-  role: Visit["role"];
+  link: InvitationLink;
+  visit: Visit;
   ticket: string;
-  takes: Visit["takes"];
-  /** Stores a change of `takes`. */
-  save: () => void;
 }
