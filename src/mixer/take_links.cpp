@@ -73,7 +73,7 @@ void TakeLinks::record_snapshot(const pb::RoomRecord& record, const RoomSnapshot
     if (pb::LinkShare* share =
             is_counted ? get_share(take_number, member.id(), is_listener, source_id_) : nullptr) {
       *share->mutable_link() = add_counters(subtract_counters(link, baseline.link), share->link());
-      if (is_listener && tick > baseline.tick.value_or(tick))
+      if (tick > baseline.tick.value_or(tick))
         share->set_frame_count(share->frame_count() + tick - *baseline.tick);
       share->set_version(share->version() + 1);
       has_unexported_change_ = true;
@@ -98,8 +98,10 @@ const std::vector<pb::LinkShare>& TakeLinks::export_shares() {
 
 pb::TakeDescription TakeLinks::describe_take(pb::TakeDescription take) const {
   for (pb::Participant& participant : *take.mutable_participants()) {
-    if (const auto total = sum_shares(take.number(), participant.member_id(), false))
-      *participant.mutable_link() = total->link();
+    const auto total = sum_shares(take.number(), participant.member_id(), false);
+    if (!total) continue;
+    *participant.mutable_link() = total->link();
+    participant.mutable_link()->set_frame_count(total->frame_count());
   }
   std::set<MemberId> member_ids;
   for (const pb::LinkShare& share : shares_) member_ids.insert(share.member_id());

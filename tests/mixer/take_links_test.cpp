@@ -37,6 +37,26 @@ TEST(TakeLinksTest, FiguresCoverEveryPrimaryOfTheTake) {
   EXPECT_LT(participants.at(1).link().mixed_frames(), 2520);
 }
 
+TEST(TakeLinksTest, SingersFiguresCoverTheTimeOfAMute) {
+  constexpr RoomId kRoomId = 7;
+  MixerCluster cluster(3);
+  ASSERT_TRUE(cluster.create_room(kRoomId, 4));
+  cluster.add_singer(kRoomId, "ana");
+  ASSERT_TRUE(cluster.apply_command(kRoomId, make_command(pb::COMMAND_PLAY)));
+  cluster.run_for(2s);
+  pb::Command mute = make_command(pb::COMMAND_SET_MUTED);
+  mute.set_user_id("ana");
+  mute.set_flag(true);
+  ASSERT_TRUE(cluster.apply_command(kRoomId, mute));
+  cluster.run_for(18s);
+  ASSERT_TRUE(cluster.apply_command(kRoomId, make_command(pb::COMMAND_STOP)));
+  cluster.run_for(5s);
+
+  const pb::LinkReport& link = cluster.sealed_takes.at(0).participants(0).link();
+  EXPECT_LT(link.mixed_frames() + link.concealed_frames(), 150);
+  EXPECT_NEAR(link.frame_count(), 1000, 75);
+}
+
 TEST(TakeLinksTest, ListenersFiguresCoverItsTimeInTheTakeAndNameNoUser) {
   constexpr RoomId kRoomId = 7;
   MixerCluster cluster(3);

@@ -38,7 +38,7 @@ async function checkLiveRoom({ page, take }) {
   const linkCell = page.locator("td", {
     has: page.locator(".badge.bad", { hasText: /link loss/ }),
   });
-  await linkCell.filter({ hasText: /山田 and [2-3] more/ }).waitFor();
+  await linkCell.filter({ hasText: /(山田|Listener) and [2-3] more/ }).waitFor();
   await saveScreenshot(page, "rooms");
   await page.getByRole("link", { name: take.roomId }).click();
   const findRow = (name) => findMemberRow(page, name);
@@ -64,6 +64,22 @@ async function checkPastLossIsNotShown({ page, cluster, take }) {
   await page.reload();
   const badge = findMemberRow(page, "Ann").locator(".badge");
   assert.equal(await badge.filter({ hasNotText: "measuring" }).textContent(), "good");
+  await page.unrouteAll();
+}
+
+/** Both links are red, and the later member's is far worse. */
+async function checkWorstLink({ page, cluster, take }) {
+  const room = await cluster.queryJson("room", "show", take.roomId);
+  const [delayed, lossy] = room.members.map((member) => ({ ...member, is_connected: true }));
+  delayed.link.round_trip_us = 250_000;
+  await page.route(`**/v1/rooms/${take.roomId}`, (route) => {
+    delayed.link.mixed_frames += 100;
+    lossy.link.mixed_frames += 45;
+    lossy.link.concealed_frames += 55;
+    return route.fulfill({ json: { ...room, members: [delayed, lossy] } });
+  });
+  await page.getByRole("link", { name: "Rooms" }).click();
+  await page.locator("td", { hasText: "uplink loss 山田 and 1 more" }).waitFor();
   await page.unrouteAll();
 }
 
@@ -188,6 +204,29 @@ async function checkTakeOfClosedRoom({ page, cluster, take }) {
   await page.getByText("No finished take has a singer with this user id.").waitFor();
 }
 
+/** The singer was muted for 50 s of 55 s, in a take whose start is unknown. */
+async function checkTakeOfMutedSinger({ page, cluster, take }) {
+  const [{ take_id: takeId }] = await cluster.queryJson("take", "list", take.roomId);
+  const json = await cluster.callApi("GET", `/v1/takes/${takeId}`);
+  const { link } = json.description.participants[0];
+  assert.ok(link.frame_count > 0);
+  Object.assign(link, { mixed_frames: 250, concealed_frames: 0, round_trip_us: 20_000 });
+  Object.assign(link, { playout_concealed_frames: 22, frame_count: 2750 });
+  json.description.started_unix_ms = 0;
+  await page.route(`**/v1/takes/${takeId}`, (route) => route.fulfill({ json }));
+  await page.goto(`${cluster.origin}/#take=${takeId}`);
+  await findMemberRow(page, "Ann").filter({ hasText: "0.8%" }).locator(".badge.good").waitFor();
+  await page.locator(".statistic", { hasText: /^Startedunknown/ }).waitFor();
+  await page.unrouteAll();
+}
+
+async function checkSearchForDotSegment({ page }) {
+  await page.getByLabel("User, take or room id").fill("..");
+  await page.keyboard.press("Enter");
+  await page.getByText("A browser cannot request the id").waitFor();
+  assert.equal(await page.locator("#view tr").count(), 0);
+}
+
 async function checkFullCluster({ page, cluster }) {
   await page.goto(cluster.origin);
   const isRefused = (error) => /no_capacity|free seats|capacity/.test(error.stderr);
@@ -240,11 +279,14 @@ test("the console on a real cluster", async (t) => {
     checkSignIn,
     checkLiveRoom,
     checkPastLossIsNotShown,
+    checkWorstLink,
     checkFrozenCoordinator,
     checkPaging,
     checkFailover,
     checkSharePage,
     checkTakeOfClosedRoom,
+    checkTakeOfMutedSinger,
+    checkSearchForDotSegment,
     checkFullCluster,
     checkLossOfAllMixers,
   ];

@@ -39,6 +39,11 @@ export async function fetchJson(path, options = {}) {
 export function callApi(path, options = {}, apiKey = sessionStorage.apiKey) {
   // No header can carry other characters.
   if (!/^[ -~]+$/.test(apiKey)) return Promise.reject(new ApiError(401, "Malformed API key"));
+  // A browser resolves such a segment, also if it is percent-encoded, and so requests another route.
+  if (/\/\.\.?(\/|\?|$)/.test(path)) {
+    const message = 'A browser cannot request the id "." or "..". Use another HTTP client.';
+    return Promise.reject(new ApiError(400, message));
+  }
   const headers = { Authorization: `Bearer ${apiKey}`, "Content-Type": "application/json" };
   // The API can be behind a proxy's path prefix, as this file is.
   return fetchJson(new URL(`..${path}`, import.meta.url).href, { ...options, headers });

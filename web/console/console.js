@@ -37,10 +37,15 @@ async function showCurrentRoute() {
   getElement("#view").replaceChildren();
   markStale("");
 
-  const renderView = createView(new URLSearchParams(location.hash.slice(1)));
+  const route = new URLSearchParams(location.hash.slice(1));
+  const renderView = createView(route);
+  const staleReason =
+    route.has("take") || route.has("user")
+      ? "The coordinator or the stores do not respond"
+      : "The coordinator does not respond";
   while (isSignedIn && navigationIndex === navigationCount) {
     const staleTimer = setTimeout(() => {
-      if (navigationIndex === navigationCount) markStale("The coordinator does not respond");
+      if (navigationIndex === navigationCount) markStale(staleReason);
     }, STALE_TIMEOUT_MS);
     const result = await renderView().catch((/** @type {Error} */ error) => error);
     clearTimeout(staleTimer);

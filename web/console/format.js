@@ -26,7 +26,8 @@ export function formatPosition(frameIndex) {
   return formatTime((1000 * frameIndex) / FRAMES_PER_SECOND);
 }
 
-/** @param {number} unixMs */
+/** @param {number} unixMs 0 if unknown. */
 export function formatDate(unixMs) {
+  if (!unixMs) return "unknown";
   return new Date(unixMs).toLocaleString(undefined, { dateStyle: "medium", timeStyle: "short" });
 }

@@ -1,5 +1,5 @@
 import { FRAMES_PER_SECOND } from "./format.js";
-import { computePercentages, diagnoseLink } from "./link_quality.js";
+import { computeImpairment, computePercentages, diagnoseLink } from "./link_quality.js";
 
 /** Reports kept per member: one minute of refreshes. */
 export const HISTORY_LENGTH = 60;
@@ -82,6 +82,16 @@ export class RoomHistory {
     const history = this.#histories.get(id) ?? new LinkHistory();
     this.#histories.set(id, history);
     return history;
+  }
+
+  /**
+   * Orders the links of one severity. A disconnected member's is the worst.
+   * @param {RoomMember} member
+   */
+  getImpairment(member) {
+    if (member.is_connected === false) return Number.MAX_VALUE;
+    const percentages = this.getMemberHistory(member).getRecentPercentages();
+    return member.link && percentages ? computeImpairment(member.link, percentages) : 0;
   }
 
   /**

@@ -3,10 +3,11 @@ import { createElement } from "./dom.js";
 
 /** The failover promise holds up to this round trip. */
 export const MAX_ROUND_TRIP_US = 180_000;
+const BAD_PERCENT = 3;
 
 /** @param {number} percent */
 export function classifyPercent(percent) {
-  return classifyValue(percent, 1, 3);
+  return classifyValue(percent, 1, BAD_PERCENT);
 }
 
 /** @param {LinkReport} link */
@@ -39,6 +40,15 @@ export function computePercentages(counts, playedCount) {
     lost: scale * (concealedCount - lateCount),
     downlink: (100 * playoutCount) / Math.max(1, playedCount, playoutCount),
   };
+}
+
+/**
+ * Returns the link's worst figure, as a multiple of the value from which that figure is red.
+ * @param {LinkReport} link
+ * @param {ReturnType<typeof computePercentages>} percentages
+ */
+export function computeImpairment(link, { uplink, downlink }) {
+  return Math.max(Math.max(uplink, downlink) / BAD_PERCENT, link.round_trip_us / MAX_ROUND_TRIP_US);
 }
 
 /**

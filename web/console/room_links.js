@@ -57,8 +57,9 @@ export class RoomLinks {
     if (!history || !room || room.is_closed) return renderBadge("measuring", "muted");
     const diagnoses = room.members.map((member) => {
       const [symptom, severity] = history.diagnoseMember(member);
-      return { name: member.name, symptom, severity };
+      return { name: member.name, symptom, severity, impairment: history.getImpairment(member) };
     });
+    diagnoses.sort((left, right) => right.impairment - left.impairment);
     /** @param {Severity} expected */
     const selectDiagnoses = (expected) => diagnoses.filter(({ severity }) => severity === expected);
     const [worst, ...others] = [...selectDiagnoses("bad"), ...selectDiagnoses("warning")];
@@ -71,7 +72,7 @@ export class RoomLinks {
       {},
       renderBadge(worst.symptom, worst.severity),
       " ",
-      createElement("bdi", {}, worst.name),
+      createElement("bdi", { class: "clipped inline" }, worst.name),
       others.length > 0 ? ` and ${others.length} more` : "",
     );
   }

@@ -23,7 +23,7 @@ function renderRoomCells(room, links) {
     renderPlaybackBadge(room),
     links.renderSummary(room),
     `${room.members.length} of ${room.settings.seat_count}`,
-    renderNames(room.members),
+    createElement("div", { class: "clipped wide" }, renderNames(room.members)),
     room.primary,
     room.standbys.join(", "),
   ];

@@ -36,7 +36,7 @@ async function loadTakeTable(roomPath) {
     );
     takes.push(...page.takes);
   }
-  return renderTakeTable(takes.reverse(), "The room has no takes.");
+  return renderTakeTable(takes.reverse(), "No take has this room id.");
 }
 
 /**
@@ -77,7 +77,7 @@ export function createRoomView(roomId) {
           components.renderHeading("Members"),
           renderMemberTable(room, history),
         ]
-      : [];
+      : [createElement("p", {}, "The room has closed, or never existed.")];
     return [
       components.renderTitle(`Room ${roomId}`, badge),
       ...liveSections,

@@ -92,8 +92,11 @@ function renderLiveCells(participant, take) {
     const badge = components.renderBadge("not measured", "muted");
     return [renderSinger(participant), badge, ...LIVE_COLUMNS.slice(2).fill("")];
   }
-  // A muted singer sends no frame, and still plays the mix.
-  const playedCount = link.mixed_frames + link.concealed_frames || take.frame_count;
+  // A muted singer sends no frame, and still plays the mix. An earlier release did not count those.
+  const playedCount = Math.max(
+    link.frame_count ?? take.frame_count,
+    link.mixed_frames + link.concealed_frames,
+  );
   const percentages = computePercentages(link, playedCount);
   const gapSeverity = components.classifyValue(link.longest_gap_ms, 100, 300);
   return [

@@ -53,6 +53,7 @@ interface LinkReport extends LinkCounts {
   drift_ppm: number;
   longest_gap_ms: number;
   is_partial: boolean;
+  frame_count?: number | null;
 }
 
 interface RoomMember {
