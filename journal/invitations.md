@@ -13,8 +13,8 @@ room open, at 40,000 rooms on one etcd. Nothing here was benchmarked; the counts
 | A key with a lease for each invitation | 80,000 more keys and leases | The mixer would read a second key before closing an idle room, in a race with the invitation's creation. Closing a room and `cluster recover` would each need to delete the keys |
 | **An entry in the room's record, made by a command** | About 15 bytes in a record that exists anyway; one write to create, one to revoke or expire; one read for each use | Chosen |
 
-As a command, an invitation is ordered with joins, removals and the idle close, survives a failover, and ends with its room. The mixer revokes it at its expiry, so
-"valid" means "listed", and no rule compares times. Nothing is stored for a guest before the join, so erasure had nothing new to remove.
+As a command, an invitation is ordered with joins, removals and the idle close, survives a failover, and ends with its room. The mixer revokes it at its expiry, so that
+"valid" meant "listed", and no rule compared times, until [a step of the clocks](bugs/bug-WRONG-251-invitations-after-a-clock-step.md) showed that each use must. Nothing is stored for a guest before the join, so erasure had nothing new to remove.
 
 The first plan only refused new tickets after a revocation. A guest could then collect spare tickets and return under another id after a removal. So a ticket names its
 invitation, and gets a new seat only while that is listed.

@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Tests.** `tests/browser/device_faults_test.js`; `MonitoredPathTest.AMeasurementExpiresWhenTheDeviceStops`; `RealProcessLibraryTest.ReportsADeviceThatStopsInASong`.
+
+**The room page** also lost the timing correction at a reload. It now stores it with the visit, and applies it before the join (`tests/browser/room_page_guest_test.js`).

@@ -1,0 +1,13 @@
+# HANG-290: a long-lived room locked a guest out, and a full one its host
+
+**Found by.** Independent testers, clients and pages
+
+**Symptom.** After 256 ended runs, the page kept offering a ticket that the room refused. A guest could take the seat that the host had left, and then nobody could play or remove anyone.
+
+**Cause.** The page recognised a dead ticket by the text of the error. No seat was kept for a host.
+
+**Fix.** Every join uses [a new ticket](../guest-identity.md) with the same user id. In a room that only hosts control, other guests do not get the last seat while a hosts' invitation is valid and no host is seated.
+
+**Cost.** Such a room seats one guest fewer while its host is away.
+
+**Tests.** `tests/browser/room_page_guest_test.js`; `InvitationRulesTest.LastSeatIsReservedForAnInvitedHostOfARoomThatOnlyHostsControl`
