@@ -1491,9 +1491,8 @@ components:
         name: {type: string, description: "1 to 128 bytes, not blank, without control characters."}
         previous_tickets:
           type: array
-          maxItems: 16
           items: {type: string}
-          description: The guest's earlier tickets for the room, newest first. The new ticket keeps the user id of the first whose mute or gain a host has set, or else of the first that has this name and is not revoked. Invalid and expired tickets are ignored.
+          description: Up to 16 of the guest's earlier tickets for the room, newest first. The new ticket keeps the user id of the first whose mute or gain a host has set, or else of the first that has this name and is not revoked. Invalid and expired tickets are ignored.
     Guest:
       type: object
       required: [user_id, ticket, expires_unix_ms]
