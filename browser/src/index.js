@@ -1,6 +1,6 @@
 import { AudioDevice, SAMPLE_RATE_HZ } from "./audio_device.js";
 import { BrowserClient } from "./client.js";
-import { checkNumber, CuckooError, decodeError } from "./errors.js";
+import { checkNumber, CuckooError } from "./errors.js";
 import { checkSessionOptions, Session } from "./session.js";
 
 export { CuckooError };
@@ -40,11 +40,11 @@ export async function uploadSpool(options) {
   const failure = await new Promise((resolve) => {
     session.onMessage = ({ type, error, spool }) => {
       if (type === "ended") resolve(error);
-      else if (spool.pendingTakeCount === 0 || performance.now() > deadline) session.close(null);
+      else if (spool.pendingTakeCount === 0 || performance.now() > deadline)
+        session.close(session.takeLoss());
     };
   });
   if (failure) throw failure;
-  if (session.status.spool.lossError) throw decodeError(session.status.spool.lossError);
   const status = session.getSpoolStatus();
   if (status.recoveryError) throw new CuckooError("unavailable", status.recoveryError);
   if (status.pendingTakeCount === 0) return status;

@@ -112,6 +112,8 @@ export class Session {
   /** @type {Map<number, { resolve: (value: any) => void, reject: (error: Error) => void }>} */
   #pendingRequests = new Map();
   #lastRequestId = 0;
+  /** @type {Message | null} */
+  #reportedLoss = null;
   #workerFailure = new Promise((resolve) => {
     for (const worker of [this.#sessionWorker, this.#spoolWorker]) {
       worker.addEventListener("error", resolve);
@@ -155,6 +157,12 @@ export class Session {
       recoveryError: spool.recoveryError?.message ?? null,
       uploadError: spool.uploadError?.message ?? null,
     };
+  }
+
+  /** Returns the spool's loss, or null. Unless this precedes close(), the next run reports it too. */
+  takeLoss() {
+    this.#reportedLoss = this.status.spool.lossError;
+    return this.status.spool.lossError && decodeError(this.status.spool.lossError);
   }
 
   /**
@@ -224,6 +232,7 @@ export class Session {
     } else if (message.type === "result") {
       this.#settleRequest(message);
     } else if (message.type === "ended") {
+      if (message.error) this.takeLoss();
       this.close(message.error && decodeError(message.error));
     } else if (message.type === "crashed") {
       this.#abort(`the session failed: ${message.reason}`);
@@ -267,7 +276,7 @@ export class Session {
       this.#sessionWorker.terminate();
       this.#spoolWorker.terminate();
     });
-    this.postMessage({ type: "close" });
+    this.postMessage({ type: "close", reportedLoss: this.#reportedLoss });
     await Promise.race([
       termination,
       new Promise((resolve) => setTimeout(resolve, CLOSE_TIMEOUT_MS)),

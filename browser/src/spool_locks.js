@@ -12,16 +12,15 @@ const getActiveLockName = (runId) => `${ROOT_NAME}-active/${runId}`;
 const getOwnerLockPrefix = (subdirectoryName) => `${ROOT_NAME}-owner/${subdirectoryName}/`;
 
 /**
- * Returns a function that releases the lock, or null if another Worker keeps it.
+ * Returns a function that releases the lock, or null if `signal` ends the wait for it.
  * @param {string} name
+ * @param {AbortSignal} [signal]
  * @returns {Promise<(() => void) | null>}
  */
-function acquireLock(name) {
+function acquireLock(name, signal) {
   return new Promise((resolve) => {
     const holdLock = () => new Promise((release) => resolve(() => release(null)));
-    navigator.locks
-      .request(name, { signal: AbortSignal.timeout(LOCK_TIMEOUT_MS) }, holdLock)
-      .catch(() => resolve(null));
+    navigator.locks.request(name, { signal }, holdLock).catch(() => resolve(null));
   });
 }
 
@@ -56,7 +55,9 @@ async function hasActiveOwner(subdirectoryName) {
 export async function lockSubdirectory(subdirectoryName, runId, timeoutMs) {
   const deadline = performance.now() + timeoutMs;
   for (;;) {
-    const releaseLock = await acquireLock(`${ROOT_NAME}/${subdirectoryName}`);
+    // Nobody else asks for a run's own subdirectory, which does not exist yet.
+    const signal = subdirectoryName === runId ? undefined : AbortSignal.timeout(LOCK_TIMEOUT_MS);
+    const releaseLock = await acquireLock(`${ROOT_NAME}/${subdirectoryName}`, signal);
     if (releaseLock) {
       const releaseOwnerLock = await acquireLock(getOwnerLockPrefix(subdirectoryName) + runId);
       return () => {

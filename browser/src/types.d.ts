@@ -194,7 +194,10 @@ export interface ClientEvents {
   deviceError: CuckooError;
   /** The spool cannot write the current take, so closing the tab would lose its unsaved frames. */
   spoolError: CuckooError;
-  /** The last event. Null only if the member left or the room closed, with every frame saved. */
+  /**
+   * The last event. Null only if the member left or the room closed, with every frame saved, or if
+   * the client never joined. A loss that it does not report is reported by the next `uploadSpool`.
+   */
   ended: CuckooError | null;
 }
 

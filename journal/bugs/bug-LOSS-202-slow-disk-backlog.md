@@ -8,7 +8,7 @@
 
 **Fix.** The session sends one batch at a time, and a batch syncs each file once. `close()` still resolves after 3 s, but the Workers end only once the spool is written. The status includes each take's stall. libcuckoo already merged its syncs.
 
-Three related faults are fixed with it:
+Three related faults are fixed with it. A second tester showed the first two as well (WRONG-364, MISS-365).
 
 - `uploadSpool()` succeeded while a closed client still held its files. Each run now marks itself active with a lock that its session's Worker holds, so a later run waits for an ended owner, and otherwise reports `unavailable`.
 - Without the origin private file system, `spoolError` never fired. Such a spool now fails each write, as a full one does.

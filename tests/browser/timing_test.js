@@ -63,6 +63,26 @@ for (const sampleRate of [48000, 44100]) {
   });
 }
 
+test("a calibration that follows a pause at once keeps the end of the voice", async (t) => {
+  const fixture = await BrowserFixture.start(t);
+  const tab = await fixture.joinRoom("alto", { toneHz: 750 });
+  await tab.evaluate((app) => (app.client.setTimingOffset(400), app.client.play()));
+  await tab.waitForSavedFrames();
+  const { takeId } = (await tab.getStatus()).room;
+  await tab.evaluate(async ({ client, getErrorCode }) => {
+    await client.pause();
+    await getErrorCode(client.calibrate());
+    await client.stop();
+  });
+  const { ranges } = (await fixture.waitForTake(takeId)).stemsByName.alto;
+  const indices = ranges.flatMap((range) =>
+    Array.from({ length: range.frame_count }, (_, offset) => range.first_frame_index + offset),
+  );
+  const samples = await fixture.readStem(takeId, "alto");
+  const hasTone = (index) => Math.max(...samples.subarray(960 * index, 960 * (index + 1))) > 2000;
+  assert.ok(indices.slice(-15).some(hasTone));
+});
+
 test("without a loop, the status and the take say from where the timing is unverified", async (t) => {
   const fixture = await BrowserFixture.start(t);
   const tab = await fixture.joinRoom("headphones", { toneHz: 750 });

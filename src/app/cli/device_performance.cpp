@@ -158,7 +158,7 @@ class DeviceSinger final : public client::ClientObserver {
   platform::EventLoop& loop_;
   RoomBacking& backing_;
   client::AudioPath path_{{}, backing_, *this};
-  echo::MonitoredPath monitored_path_{path_};
+  echo::MonitoredPath monitored_path_{path_, connection_.random};
   client::CallbackClock callback_clock_;
   capi::WakeupPipe wakeup_pipe_{loop_, [this] { submit_frames(); }};
   std::unique_ptr<PathSender> socket_;

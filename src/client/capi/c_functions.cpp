@@ -234,6 +234,7 @@ bool cuckoo_wait_for_event(CuckooClient* client, CuckooEvent* event, int timeout
   if (!received) return false;
   *event = *received;
   if (event->type == CUCKOO_EVENT_ENDED) report_status(*client->get_events().wait_for_end(0s));
+  if (event->type == CUCKOO_EVENT_ENDED && event->result != CUCKOO_OK) client->acknowledge_losses();
   if (event->type == CUCKOO_EVENT_DEVICE_ERROR)
     report_status(client->get_events().get_device_status());
   if (event->type == CUCKOO_EVENT_SPOOL_ERROR)

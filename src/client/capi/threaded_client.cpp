@@ -44,8 +44,8 @@ Status ThreadedClient::start_joining(const CuckooConfig& config, const char* spo
     if (!storage) return storage.error();
     spool_storage_ = std::move(*storage);
   }
-  spool_ =
-      spool::create_spool(loop_, random_, *control_channel_, {.storage = spool_storage_.get()});
+  spool_ = spool::create_spool(loop_, random_, *control_channel_,
+                               {.storage = spool_storage_.get(), .stores_losses = true});
   socket_ = platform::create_client_sockets(
       loop_, [this](const SocketAddress& source, ByteSpan datagram) {
         audio_path_.exchange_with(*client_, loop_.now());
@@ -104,6 +104,10 @@ auto ThreadedClient::call_on_network_thread(Function function) {
   auto future = task->get_future();
   loop_.post_callback([task] { (*task)(); });
   return future.get();
+}
+
+void ThreadedClient::acknowledge_losses() {
+  call_on_network_thread([this] { spool_->acknowledge_losses(); });
 }
 
 CuckooStatus ThreadedClient::get_status() {

@@ -22,6 +22,8 @@ class ThreadedClient {
   Status start_joining(const CuckooConfig& config, const char* spool_directory);
   void leave_room();
   Status send_command(const pb::Command& command);
+  /// Call it when the app receives an end with an error, which includes the spool's losses.
+  void acknowledge_losses();
   CuckooStatus get_status();
   std::vector<CuckooLevel> get_levels();
   CuckooDeviceStatus get_device_status();

@@ -32,7 +32,7 @@ void EchoMonitor::record_frame(const client::CaptureReport& frame) {
   pending_frames_.push_back({frame.stamp, frame.first_input_index, frame.last_input_index});
 }
 
-void EchoMonitor::analyze_window(const Window& window) {
+void EchoMonitor::analyze_window(const Window& window, bool can_verify) {
   if (std::exchange(next_start_index_, window.start_index + kWindowDeviceSamples) !=
       window.start_index) {
     output_history_.fill(0);
@@ -44,7 +44,8 @@ void EchoMonitor::analyze_window(const Window& window) {
   const std::optional<size_t> lag = lag_finder_.find_lag(window.input, output_history_);
   const bool agrees =
       lag && lag_ && std::max(*lag, *lag_) - std::min(*lag, *lag_) <= kMaxLagChangeSamples;
-  const bool matches = lag && window.max_round_trip - convert_lag(*lag) <= kMaxTimingError &&
+  const bool matches = can_verify && lag &&
+                       window.max_round_trip - convert_lag(*lag) <= kMaxTimingError &&
                        convert_lag(*lag) - window.min_round_trip <= kMaxTimingError;
   agreeing_count_ = agrees ? agreeing_count_ + 1 : static_cast<int>(lag.has_value());
   matching_count_ = matches ? std::min(matching_count_ + 1, agreeing_count_) : 0;

@@ -24,7 +24,8 @@ class EchoMonitor {
       : on_frame_verified_(std::move(on_frame_verified)) {}
 
   void record_frame(const client::CaptureReport& frame);
-  void analyze_window(const Window& window);
+  /// Without `can_verify`, the window matches no round trip.
+  void analyze_window(const Window& window, bool can_verify = true);
   /// The device has stopped, so the newest windows no longer describe it.
   void expire_windows() { agreeing_count_ = matching_count_ = 0; }
 

@@ -5,6 +5,7 @@
 #include "audio/analysis.h"
 #include "audio/synthetic_voice.h"
 #include "base/random.h"
+#include "tests/known_issue.h"
 
 namespace cuckoo::echo {
 namespace {
@@ -108,6 +109,16 @@ TEST(EchoMonitorTest, MeasuresEveryRoundTripFromMusicUnderAVoice) {
     EXPECT_NEAR(to_milliseconds(device.used_round_trip), to_milliseconds(round_trip), 0.2);
     EXPECT_GT(device.verified_indices.size(), 300);
   }
+}
+
+TEST(EchoMonitorTest, AnUnreportedShiftMovesNoFrameOffTheBeat) {
+  const Samples music = synthesize_music(2);
+  const Samples voice = audio::synthesize_voice(9, kSongFrameCount, 0.3F);
+  SimulatedDevice device;
+  device.play_until(100, music, voice);
+  device.real_round_trip += 80ms;
+  device.play_until(200, music, voice);
+  EXPECT_KNOWN_ISSUE("MISS-303", EXPECT_LE(std::ranges::max(device.errors), 10ms));
 }
 
 TEST(EchoMonitorTest, NoUnreportedShiftIsVerifiedAndEachIsCorrectedWithinTwoSeconds) {

@@ -5,8 +5,8 @@ namespace {
 
 /// The longest round trip, the windows of a measurement, and three for an underrun.
 constexpr int kMaxCalibrationWindowCount = 10;
-/// A correction fades the voice for 4 ms, so during a song a smaller error is left as it is.
-constexpr Duration kMinSongCorrection = 2ms;
+/// A measurement needs these, and an earlier one could be of another member's speaker.
+constexpr int kMinCalibrationWindowCount = 3;
 constexpr Duration kReverberationTime = 200ms;
 constexpr Duration kWindowTimeout = 750ms;
 constexpr Duration kCalibrationAudioTimeout = 10s;
@@ -31,9 +31,13 @@ bool MonitoredPath::process_block(Time callback_time, client::DeviceLatency repo
   reported_output_latency_ = reported_latency.output;
   const client::DeviceLatency latency = choose_latency(reported_latency);
   const bool is_talking = !path_.get_backing_position().is_in_song();
-  const bool plays_probe = is_talking && is_probe_enabled_;
-  probe_age_ =
-      plays_probe ? 0ns : probe_age_ + audio::from_samples(static_cast<double>(input.size()));
+  const Duration block_duration = audio::from_samples(static_cast<double>(input.size()));
+  song_age_ = is_talking ? song_age_ + block_duration : 0ns;
+  // The input belongs to the song for one round trip after the output has left it.
+  const bool plays_probe = is_probe_enabled_ && song_age_ > latency.input + latency.output +
+                                                                block_duration + kFrameDuration;
+  is_probe_playing_ = plays_probe;
+  probe_age_ = plays_probe ? 0ns : probe_age_ + block_duration;
   const bool has_probe_echo =
       is_talking && probe_age_ < latency.input + latency.output + kReverberationTime;
   std::array<client::SongPosition, 1> positions;
@@ -75,13 +79,17 @@ void MonitoredPath::poll(client::Client* client, Time now) {
   take_number_ = state.take_number();
   SpscQueue<Window>& windows = recorder_.get_windows();
   while (const Window* window = windows.get_front()) {
-    monitor_.analyze_window(*window);
+    monitor_.analyze_window(*window, tracker_.is_confirmed());
     windows.pop();
     ++window_count_;
     last_window_time_ = now;
-    adopt_round_trip(is_playing);
+    tracker_.record_window(monitor_.get_round_trip(),
+                           reported_input_latency_.load() + reported_output_latency_.load(),
+                           is_playing && windows.get_front() == nullptr);
     if (calibration_) advance_calibration(is_playing);
   }
+  if (!is_playing) tracker_.cancel_trial();
+  measured_round_trip_ = tracker_.get_round_trip().value_or(kNotMeasured);
   if (last_window_time_ && now - *last_window_time_ > kWindowTimeout) {
     last_window_time_.reset();
     monitor_.expire_windows();
@@ -97,14 +105,6 @@ void MonitoredPath::poll(client::Client* client, Time now) {
     verified_take_number_ = stamp.take_number;
   }
   voice_gain_ = monitor_.get_voice_gain(session != nullptr ? compute_room_gain(*session) : 0);
-}
-
-void MonitoredPath::adopt_round_trip(bool is_playing) {
-  const std::optional<Duration> round_trip = monitor_.get_round_trip();
-  const Duration previous = measured_round_trip_;
-  if (round_trip && (!is_playing || previous == kNotMeasured ||
-                     std::chrono::abs(*round_trip - previous) >= kMinSongCorrection))
-    measured_round_trip_ = *round_trip;
 }
 
 Future<Status> MonitoredPath::calibrate() {
@@ -123,8 +123,13 @@ void MonitoredPath::advance_calibration(bool is_playing) {
   Status status;
   if (is_playing) {
     status = Error{ErrorCode::kConflict, "a calibration cannot run while a song plays"};
-  } else if (!monitor_.get_round_trip()) {
-    if (++calibration_->window_count < kMaxCalibrationWindowCount) return;
+  } else if (!is_probe_playing_ || ++calibration_->window_count < kMinCalibrationWindowCount) {
+    return;
+  } else if (const std::optional<Duration> lag = monitor_.get_round_trip()) {
+    tracker_.record_calibration(*lag);
+    measured_round_trip_ = *lag;
+  } else {
+    if (calibration_->window_count < kMaxCalibrationWindowCount) return;
     status = Error{ErrorCode::kNotFound,
                    "the microphone does not hear the output at a constant latency of at most "
                    "1000 ms: raise the volume, or hold a headphone to the microphone"};
@@ -141,7 +146,7 @@ EchoStatus MonitoredPath::get_status() const {
   const std::optional<Stamp> stamp = monitor_.get_first_unverified_stamp();
   return {
       .is_timing_verified = monitor_.is_timing_verified(),
-      .is_measuring = monitor_.get_round_trip().has_value(),
+      .is_measuring = tracker_.has_own_echo() && last_window_time_.has_value(),
       .is_device_running = last_window_time_.has_value(),
       .window_count = window_count_,
       .latency = choose_latency({reported_input_latency_, reported_output_latency_}),

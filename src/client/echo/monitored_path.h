@@ -3,13 +3,14 @@
 #include "base/random.h"
 #include "client/audio_path.h"
 #include "client/echo/echo_monitor.h"
+#include "client/echo/round_trip_tracker.h"
 
 namespace cuckoo::echo {
 
 struct EchoStatus {
   /// See EchoMonitor.
   bool is_timing_verified = false;
-  /// The newest windows gave a round trip.
+  /// The newest windows had the device's own echo.
   bool is_measuring = false;
   /// False once no window has ended for 0.75 s.
   bool is_device_running = false;
@@ -30,8 +31,8 @@ struct EchoStatus {
 /// keeps the room from howling. The session needs require_timing_verification().
 class MonitoredPath {
  public:
-  /// `path` must outlive it.
-  explicit MonitoredPath(client::AudioPath& path) : path_(path) {}
+  /// `path` must outlive it. `random` makes this device's calibration noise unlike any other's.
+  MonitoredPath(client::AudioPath& path, Random& random) : path_(path), probe_random_(random()) {}
 
   /// Audio thread: as AudioPath::process_block(). `output` is stereo, and does not alias `input`.
   bool process_block(Time callback_time, client::DeviceLatency reported_latency,
@@ -55,6 +56,7 @@ class MonitoredPath {
  private:
   struct Calibration {
     Promise<Status> result;
+    /// Since the probe began.
     int window_count = 0;
     /// Of the first poll() since the start or the last window.
     std::optional<Time> idle_start_time;
@@ -64,7 +66,6 @@ class MonitoredPath {
 
   [[nodiscard]] client::DeviceLatency choose_latency(client::DeviceLatency reported) const;
   void add_probe(std::span<float> output);
-  void adopt_round_trip(bool is_playing);
   void advance_calibration(bool is_playing);
   void finish_calibration(const Status& status);
 
@@ -76,17 +77,21 @@ class MonitoredPath {
   std::atomic<Duration> reported_output_latency_{};
   std::atomic<float> voice_gain_ = 1;
   std::atomic<bool> is_probe_enabled_ = false;
+  std::atomic<bool> is_probe_playing_ = false;
 
   // The audio thread's.
   const std::array<float, client::kMaxConvertedBlockSamples> silence_{};
-  SeededRandom probe_random_{1};
+  SeededRandom probe_random_;
   float probe_sample_ = 0;
   /// Since the last sample of the probe.
   Duration probe_age_ = 1h;
+  /// Since the last sample of a song in the output.
+  Duration song_age_ = 1h;
 
   // The network thread's.
   std::vector<Stamp> verified_stamps_;
   EchoMonitor monitor_{[this](Stamp stamp) { verified_stamps_.push_back(stamp); }};
+  RoundTripTracker tracker_;
   std::optional<Calibration> calibration_;
   uint32_t window_count_ = 0;
   /// Empty while the device is not running.

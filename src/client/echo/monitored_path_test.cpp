@@ -28,7 +28,8 @@ class MonitoredPathTest : public testing::Test {
   client::BackingTrack backing_track;
   client::ClientObserver observer;
   client::AudioPath audio_path{{}, backing_track, observer};
-  MonitoredPath path{audio_path};
+  SeededRandom random{1};
+  MonitoredPath path{audio_path, random};
 };
 
 TEST_F(MonitoredPathTest, UsesTheMeasuredRoundTripPlusTheOffset) {
@@ -41,7 +42,7 @@ TEST_F(MonitoredPathTest, UsesTheMeasuredRoundTripPlusTheOffset) {
 
 TEST_F(MonitoredPathTest, AMeasurementExpiresWhenTheDeviceStops) {
   ASSERT_TRUE(calibrate_loop(50ms, 0.5));
-  ASSERT_TRUE(path.get_status().is_timing_verified);
+  ASSERT_TRUE(path.get_status().is_measuring);
   path.poll(nullptr, time + 800ms);
   const EchoStatus status = path.get_status();
   EXPECT_FALSE(status.is_timing_verified || status.is_measuring || status.is_device_running);

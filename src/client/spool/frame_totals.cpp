@@ -6,12 +6,14 @@ namespace cuckoo::spool {
 
 void FrameTotals::record_loss(uint64_t frame_count, std::string_view cause) {
   abandoned_count += frame_count;
+  loss_cause = cause;
   loss = Error{ErrorCode::kDataLoss,
                fmt::format("{} frames could not be saved: {}", abandoned_count, cause)};
 }
 
 void FrameTotals::record_possible_loss(std::string_view cause) {
   if (loss.has_error(ErrorCode::kDataLoss)) return;
+  loss_cause = cause;
   loss = Error{ErrorCode::kUnknownOutcome,
                fmt::format("whether frames are lost is unknown: {}", cause)};
 }

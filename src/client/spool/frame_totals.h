@@ -11,6 +11,8 @@ struct FrameTotals {
   uint64_t abandoned_count = 0;
   /// kDataLoss once a frame has been given up. Otherwise kUnknownOutcome if frames may be lost.
   Status loss;
+  /// The part of the message of `loss` that names its newest cause.
+  std::string loss_cause;
   /// False if only earlier runs of the app lost frames.
   bool has_own_loss = false;
 

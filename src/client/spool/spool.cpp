@@ -52,6 +52,7 @@ class UploadingSpool final : public Spool, public std::enable_shared_from_this<U
 
   void recover_takes(const SpoolOptions& options) {
     space_.emplace(LogSpace{*options.storage, options.max_bytes});
+    stores_losses_ = options.stores_losses;
     const std::vector<SpoolFile> files = options.storage->take_recovered_files();
     for (const SpoolFile& file : files) {
       if (file.name.empty()) recovery_status_ = file.read_status;
@@ -121,6 +122,7 @@ class UploadingSpool final : public Spool, public std::enable_shared_from_this<U
   }
 
   void write_checkpoints() override {
+    store_unreported_loss();
     update_unlogged_takes();
     for (const Entry& entry : entries_) entry.take->write_checkpoint(scheduler_.get_wall_time());
     std::erase_if(entries_, [](const Entry& entry) { return entry.take->is_removable(); });
@@ -128,6 +130,12 @@ class UploadingSpool final : public Spool, public std::enable_shared_from_this<U
 
   void close_logs() override {
     for (const Entry& entry : entries_) entry.take->close_take();
+    write_checkpoints();
+  }
+
+  void acknowledge_losses() override {
+    reported_totals_ = totals_;
+    if (loss_entry_) std::exchange(loss_entry_, nullptr)->set_unreported_loss("", 0);
     write_checkpoints();
   }
 
@@ -167,6 +175,28 @@ class UploadingSpool final : public Spool, public std::enable_shared_from_this<U
           {std::make_shared<SpooledTake>(totals_, std::move(checkpoint), std::move(log))});
     }
     return entries_.back().take;
+  }
+
+  /// Must precede the removal of the log that had the loss.
+  void store_unreported_loss() {
+    const uint64_t lost_count = totals_.abandoned_count - reported_totals_.abandoned_count;
+    if (!stores_losses_ || (lost_count == 0 && totals_.loss_cause == reported_totals_.loss_cause))
+      return;
+    if (!loss_entry_) {
+      pb::SpoolCheckpoint checkpoint;
+      checkpoint.set_is_declared(true);
+      loss_entry_ = add_take(std::move(checkpoint), std::make_shared<TakeLog>(*space_, random_()));
+      loss_entry_->close_take();
+    }
+    loss_entry_->set_unreported_loss(totals_.loss_cause, lost_count);
+    loss_entry_->write_checkpoint(scheduler_.get_wall_time());
+  }
+
+  void recover_unreported_loss(pb::SpoolCheckpoint& checkpoint) {
+    const std::string cause = std::exchange(*checkpoint.mutable_unreported_loss_cause(), {});
+    if (cause.empty()) return;
+    const uint64_t lost_count = checkpoint.unreported_lost_count();
+    lost_count > 0 ? totals_.record_loss(lost_count, cause) : totals_.record_possible_loss(cause);
   }
 
   /// A full disk can refuse a take's new file and still accept appends to the log of unknown takes,
@@ -215,6 +245,7 @@ class UploadingSpool final : public Spool, public std::enable_shared_from_this<U
       return nullptr;
     }
     recovered.checkpoint->clear_unlogged_take_numbers();
+    recover_unreported_loss(*recovered.checkpoint);
     auto take = add_take(*recovered.checkpoint, std::move(log));
     take->recover_frames(std::move(recovered.payloads), recovered.is_end_known(),
                          recovered.exit_slot);
@@ -431,6 +462,11 @@ class UploadingSpool final : public Spool, public std::enable_shared_from_this<U
   UploadChannel& channel_;
   std::optional<LogSpace> space_;
   FrameTotals totals_;
+  /// At the last acknowledge_losses().
+  FrameTotals reported_totals_;
+  /// Holds the losses since then. Null without one.
+  std::shared_ptr<SpooledTake> loss_entry_;
+  bool stores_losses_ = false;
   /// In the order in which they were recovered or opened.
   std::vector<Entry> entries_;
   /// Starts small, so that a short-lived spool makes progress on a slow link.

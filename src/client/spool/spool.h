@@ -24,6 +24,9 @@ struct SpoolOptions {
   std::function<FrameObserver*(uint64_t instance_id)> find_recovery_observer;
   /// If the files are not parsed by then, nothing is recovered, and `recovery_status` is an error.
   Time recovery_deadline = Time::max();
+  /// For a client, which the app can close without learning of a loss. Each loss is then stored,
+  /// and counts in the next run too, unless Spool::acknowledge_losses() is called.
+  bool stores_losses = false;
 };
 
 struct SpoolStatus {
@@ -72,6 +75,8 @@ class Spool {
   /// Closes every take and writes the checkpoints, so that the end of each log is known after a
   /// reboot too. Call it before an orderly exit, whether or not the session has ended.
   virtual void close_logs() = 0;
+  /// The app has been told of the losses so far. See SpoolOptions::stores_losses.
+  virtual void acknowledge_losses() = 0;
   [[nodiscard]] virtual bool has_storage() const = 0;
   [[nodiscard]] virtual SpoolStatus get_status() const = 0;
 };

@@ -576,6 +576,34 @@ TEST_F(SpoolTest, ATakeWhoseLogCannotBeCreatedIsReportedAsUnknown) {
   }
 }
 
+TEST_F(SpoolTest, AClientsLossCountsInEachRunUntilItIsAcknowledged) {
+  options.stores_losses = true;
+  begin_take();
+  capture_frames(100);
+  is_refused = [](uint32_t frame_index) { return frame_index >= 70; };
+  for (int run_index = 0; run_index < 3; ++run_index) {
+    launch_app();
+    world.run_for(10s);
+    EXPECT_EQ(spool->get_status().totals.abandoned_count, 30);
+    EXPECT_EQ(spool->get_status().pending_take_count, 0);
+  }
+  spool->acknowledge_losses();
+  launch_app();
+  EXPECT_TRUE(wait_for_uploads().totals.loss);
+}
+
+TEST_F(SpoolTest, AnUploadReportsTheUnknownEndThatAClientFound) {
+  options.stores_losses = true;
+  begin_take();
+  capture_frames(100);
+  storage.remove_volatile_files();
+  launch_app();
+  world.run_for(10s);
+  options.stores_losses = false;
+  launch_app();
+  EXPECT_TRUE(wait_for_uploads().totals.loss.has_error(ErrorCode::kUnknownOutcome));
+}
+
 TEST_F(SpoolTest, ASavedTakeThatNeverHadALogIsNoLoss) {
   launch_app();
   const auto run = spool->open_unknown_takes({kTakeId.room_id, 1}, 99, "token");

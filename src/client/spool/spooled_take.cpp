@@ -283,6 +283,13 @@ void SpooledTake::set_unlogged_takes(const std::vector<uint32_t>& take_numbers) 
   has_changed_ = true;
 }
 
+void SpooledTake::set_unreported_loss(const std::string& cause, uint64_t lost_count) {
+  has_changed_ |= cause != checkpoint_.unreported_loss_cause() ||
+                  lost_count != checkpoint_.unreported_lost_count();
+  checkpoint_.set_unreported_loss_cause(cause);
+  checkpoint_.set_unreported_lost_count(lost_count);
+}
+
 void SpooledTake::write_checkpoint(WallTime now) {
   if (!is_closed_ && !checkpoint_.is_final()) checkpoint_.set_captured_unix_ms(to_unix_ms(now));
   if (!log_) return;

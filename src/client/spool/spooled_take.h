@@ -59,7 +59,8 @@ class SpooledTake {
   }
   /// A later run needs nothing of the log.
   [[nodiscard]] bool is_removable() const {
-    return is_finished() && checkpoint_.unlogged_take_numbers().empty();
+    return is_finished() && checkpoint_.unlogged_take_numbers().empty() &&
+           checkpoint_.unreported_loss_cause().empty();
   }
   [[nodiscard]] bool has_synced_log() const { return log_ && log_->has_synced_checkpoint(); }
   /// An error while a kill would lose frames of this run.
@@ -80,6 +81,8 @@ class SpooledTake {
 
   /// See SpoolCheckpoint::unlogged_take_numbers.
   void set_unlogged_takes(const std::vector<uint32_t>& take_numbers);
+  /// See SpoolCheckpoint::unreported_loss_cause.
+  void set_unreported_loss(const std::string& cause, uint64_t lost_count);
   /// Does nothing if the log is up to date. Removes the log if is_removable().
   void write_checkpoint(WallTime now);
   /// Adds what the next frame will touch.

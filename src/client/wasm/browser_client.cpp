@@ -68,6 +68,9 @@ void BrowserClient::receive_message(HostMessage message) {
     client_->get_session().leave_room();
   } else {
     CUCKOO_CHECK(type == "close");
+    if (const Json& reported = fields.at("reportedLoss");
+        !reported.is_null() && reported == encode_status(spool_->get_status().totals.loss))
+      spool_->acknowledge_losses();
     close_client();
   }
 }
@@ -94,10 +97,12 @@ std::optional<Time> BrowserClient::exchange_audio() {
 
 void BrowserClient::start_spool(const Json& fields) {
   coordinators_ = fields.at("coordinators");
-  audio_.emplace(fields.at("sampleRateHz").get<int>(), static_cast<ClientObserver&>(*this));
+  audio_.emplace(fields.at("sampleRateHz").get<int>(), random_,
+                 static_cast<ClientObserver&>(*this));
   upload_channel_ = api_client::create_control_channel(loop_, http_client_, coordinators_,
                                                        std::to_string(random_()));
-  spool_ = spool::create_spool(loop_, random_, *upload_channel_, {.storage = &storage_});
+  spool_ = spool::create_spool(loop_, random_, *upload_channel_,
+                               {.storage = &storage_, .stores_losses = true});
   post_status_periodically();
 }
 

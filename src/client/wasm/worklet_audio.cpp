@@ -10,8 +10,10 @@ void WorkletAudio::HostBacking::read_backing(int64_t position, std::span<float> 
                      samples.data(), samples.size());
 }
 
-WorkletAudio::WorkletAudio(int sample_rate_hz, client::ClientObserver& observer)
-    : sample_rate_hz_(sample_rate_hz), path_({}, mid_channel_, observer) {
+WorkletAudio::WorkletAudio(int sample_rate_hz, Random& random, client::ClientObserver& observer)
+    : sample_rate_hz_(sample_rate_hz),
+      path_({}, mid_channel_, observer),
+      monitored_path_(path_, random) {
   CUCKOO_CHECK(client::is_supported_format(sample_rate_hz, 2));
 }
 

@@ -15,7 +15,7 @@ class WorkletAudio {
     std::array<float, size_t{2} * client::kMaxBlockSamples> output{};
   };
 
-  WorkletAudio(int sample_rate_hz, client::ClientObserver& observer);
+  WorkletAudio(int sample_rate_hz, Random& random, client::ClientObserver& observer);
 
   /// Audio thread. Returns whether the session's Worker now has something to do.
   bool process_buffers(client::DeviceLatency latency, size_t sample_count);
@@ -43,7 +43,7 @@ class WorkletAudio {
   HostBacking side_channel_{nullptr};
   HostBacking mid_channel_{&side_channel_};
   client::AudioPath path_;
-  echo::MonitoredPath monitored_path_{path_};
+  echo::MonitoredPath monitored_path_;
   client::RateConverter rate_converter_;
   client::ObservedClock clock_;
 };
