@@ -16,4 +16,4 @@
 
 **Cost.** The worklet wakes the Worker 54 more times a second. The offset follows a dropout up to 19 ms later.
 
-**Tests.** "a step of the wall clock leaves the take complete" in `tests/browser/device_faults_test.js`; `ObservedClockTest`.
+**Tests.** "a step of the wall clock leaves no hole" in `tests/browser/device_faults_test.js`; `ObservedClockTest`.

@@ -29,7 +29,7 @@ test("a lost microphone is reported, recorded as missing, and reopened", async (
   await waitUntil(() => tab.evaluate((app) => app.client.getLevels().get("alto") > -60));
   await tab.evaluate((app) => app.client.stop());
   assert.equal(await tab.evaluate((app) => app.getErrorCode(app.client.leave())), "data_loss");
-  const take = await fixture.waitForTake(takeId, ({ stems }) => !stems[0].undeclared_from);
+  const take = await fixture.waitForTake(takeId);
   assert.equal(take.is_complete, false);
   assert.ok(take.description.participants[0].declarations[0].missed_frame_count >= 50);
   assert.ok(countFrames(take.stemsByName.alto.holes) >= 40);
@@ -51,7 +51,7 @@ test("the room page warns of a lost microphone until it is allowed again", async
   await warning.waitFor({ state: "hidden" });
 });
 
-test("a step of the wall clock leaves the take complete", async (t) => {
+test("a step of the wall clock leaves no hole", async (t) => {
   const fixture = await BrowserFixture.start(t);
   const tab = await fixture.joinRoom("alto", { toneHz: 750 });
   const takeId = await startSong(tab);

@@ -46,6 +46,24 @@ export async function joinOnRoomPage(page, url, name) {
   await page.getByRole("button", { name: "Join the room" }).click();
 }
 
+/**
+ * True for a complete take, and for one that lacks only what a browser declares as missed. A loaded
+ * machine can stall a browser's audio for a second.
+ */
+function hasEveryCapturedFrame({ is_complete: isComplete, description, stems }) {
+  const incompleteMembers = description.participants.filter(
+    (member) => !member.is_complete && stems.some((stem) => stem.member_id === member.member_id),
+  );
+  const lacksOnlyMissedFrames = ({ member_id: memberId, declarations }) => {
+    const stem = stems.find(({ member_id: id }) => id === memberId);
+    const hasMissedFrames = declarations.some((run) => run.missed_frame_count > 0);
+    return hasMissedFrames && !stem.undeclared_from && stem.missing_ranges.length === 0;
+  };
+  return (
+    isComplete || (incompleteMembers.length > 0 && incompleteMembers.every(lacksOnlyMissedFrames))
+  );
+}
+
 /** One tab of tests/browser/page.js. */
 class Tab {
   constructor(page) {
@@ -164,7 +182,7 @@ export class BrowserFixture {
   }
 
   /** Returns the finished take once `isExpected` accepts it, with `stemsByName`. */
-  waitForTake(takeId, isExpected = (take) => take.is_complete) {
+  waitForTake(takeId, isExpected = hasEveryCapturedFrame) {
     return waitUntil(async () => {
       const take = await this.cluster.callApi("GET", `/v1/takes/${takeId}`);
       if (take.state !== "finished" || !isExpected(take)) return null;

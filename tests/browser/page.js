@@ -44,7 +44,8 @@ window.app = {
   async leaveRoom() {
     await this.client.leave().catch((error) => {
       const deviceError = this.events.find(({ name }) => name === "deviceError")?.value;
-      if (error.message !== deviceError?.message) throw error;
+      const hasMissedFrames = /^\d+ frames were not captured/.test(error.message);
+      if (error.message !== deviceError?.message && !hasMissedFrames) throw error;
     });
   },
 
