@@ -1624,5 +1624,5 @@ components:
       properties:
         location:
           type: string
-          description: One of room, open_take, store, damaged_files, late_chunks, former_disk, archive, rendition and cdn. Later versions can add others.
+          description: One of room, open_take, store, damaged_files, late_chunks, former_disk, rendition and cdn. Later versions can add others.
         message: {type: string, description: "What remains, for a person to read."}

@@ -10,4 +10,4 @@
 
 **Cost.** See that entry.
 
-**Tests.** `ErasureRecord.CoversATakeThatAFrozenMixerSealsAfterARecovery`, `CoversATakeThatTheStoresSealFromItsSavedDescription` and `ErasureRecord.Spares*`.
+**Tests.** `ErasureTest.CoversATakeThatOnlyFrozenMixersKnew`, `ErasureRecord.CoversATakeThatAFrozenMixerSealsAfterARecovery`, `CoversATakeThatTheStoresSealFromItsSavedDescription` and `ErasureRecord.Spares*`.

@@ -67,7 +67,7 @@ ApiReply RemovalApi::erase_user(ApiRequest request) {
     copy.set_location(std::string(store::get_location_name(location)));
     copy.set_message(message);
     if (location == CopyLocation::kDamagedFiles || location == CopyLocation::kLateChunks ||
-        location == CopyLocation::kFormerDisk || location == CopyLocation::kArchive)
+        location == CopyLocation::kFormerDisk)
       log_warning("a user erasure is incomplete: {}", message);
   }
   co_return api::make_json_response(erasure);

@@ -55,6 +55,7 @@ class RemovalApiTest : public testing::Test {
 
   std::vector<harness::SimulatedDisk::Image> copy_disks() {
     std::vector<harness::SimulatedDisk::Image> images;
+    images.reserve(cluster.stores.size());
     for (const store::StoreCluster::Store& store : cluster.stores)
       images.push_back(store.disk.copy_image());
     return images;

@@ -16,8 +16,6 @@ std::string_view get_location_name(CopyLocation location) {
       return "late_chunks";
     case CopyLocation::kFormerDisk:
       return "former_disk";
-    case CopyLocation::kArchive:
-      return "archive";
     case CopyLocation::kRendition:
       return "rendition";
     case CopyLocation::kCdn:

@@ -6,7 +6,8 @@
 
 namespace cuckoo::store {
 
-/// Every location that can hold a user's data after an erasure, or bring it back.
+/// Every location that can hold a user's data after an erasure, or bring it back. The archive is
+/// not among them, because an erasure fails unless the object store has confirmed it.
 enum class CopyLocation {
   /// The user has a seat, or a room's record still has their id.
   kRoom,
@@ -18,7 +19,6 @@ enum class CopyLocation {
   kLateChunks,
   /// A disk that was away during an accepted loss.
   kFormerDisk,
-  kArchive,
   /// A coordinator is writing a rendition to the object store.
   kRendition,
   kCdn,

@@ -139,9 +139,10 @@ Future<RemainingCopies> find_unpurged_stores(TakeCatalog& catalog, std::string u
   pb::PurgeUserRequest request;
   request.set_user_hash(hash_user_id(user_id));
   request.set_timeout_ms(timeout / 1ms);
-  const MapPointer map = catalog.get_map();
+  std::vector<std::string> node_ids;
   std::vector<Future<Result<pb::PurgeUserResponse>>> calls;
-  for (const pb::PlacedStore& store : map->stores()) {
+  for (const pb::PlacedStore& store : catalog.get_map()->stores()) {
+    node_ids.push_back(store.node_id());
     calls.push_back(is_present(store)
                         ? catalog.get_environment().transport.call<pb::PurgeUserResponse>(
                               store.address(), request, timeout + kPurgeAnswerSlack)
@@ -149,10 +150,10 @@ Future<RemainingCopies> find_unpurged_stores(TakeCatalog& catalog, std::string u
                               Error{ErrorCode::kUnavailable, "it is absent"}));
   }
   RemainingCopies copies;
-  for (int index = 0; index < map->stores_size(); ++index) {
+  for (size_t index = 0; index < calls.size(); ++index) {
     const Result<pb::PurgeUserResponse> response = co_await calls[index];
     if (response && response->is_purged()) continue;
-    const std::string& node_id = map->stores(index).node_id();
+    const std::string& node_id = node_ids[index];
     copies.push_back(
         {CopyLocation::kStore,
          response ? fmt::format("store {} has yet to purge the user's data from its files", node_id)
