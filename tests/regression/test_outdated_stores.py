@@ -122,8 +122,9 @@ def test_backups_with_accept_data_loss_accept_no_later_loss(cluster):
     changes.apply()
     for node_id in store_ids:
         cluster.stop_node(node_id)
-        shutil.rmtree(cluster.get_data_directory(node_id))
-        (cluster.sandbox.directory / f"backup-{node_id}").rename(cluster.get_data_directory(node_id))
+        data_directory = cluster.get_data_directory(node_id)
+        shutil.rmtree(data_directory)
+        (cluster.sandbox.directory / f"backup-{node_id}").rename(data_directory)
     for node_id in store_ids:
         cluster.start_node(node_id)
 

@@ -18,12 +18,23 @@ constexpr size_t kDeletionsPerCommit = 100;
 
 /// The keys that describe only the incarnation that ends. Every other key outlasts a recovery.
 std::vector<std::string> list_disposable_prefixes() {
-  return {cluster::kIncarnationPrefix, cluster::kAttestationKey,    cluster::kNodePrefix,
-          cluster::kRosterPrefix,      cluster::kTakeoverTotalsKey, cluster::kRoomCreationPrefix,
-          cluster::kRoomIdPrefix,      cluster::kRoomPrefix,        cluster::kClosedRoomPrefix,
-          cluster::kEventPrefix,       cluster::kWebhookPrefix,     kSealPrefix,
-          kStoreSilencePrefix,         cluster::kFormerKeyPrefix,   cluster::kUpgradeMarkerKey,
-          cluster::kCdnErasurePrefix};
+  return {cluster::kIncarnationPrefix,
+          cluster::kAttestationKey,
+          cluster::kNodePrefix,
+          cluster::kRosterPrefix,
+          cluster::kTakeoverTotalsKey,
+          cluster::kRoomCreationPrefix,
+          cluster::kRoomIdPrefix,
+          cluster::kRoomPrefix,
+          cluster::kClosedRoomPrefix,
+          cluster::kEventPrefix,
+          cluster::kWebhookPrefix,
+          kSealPrefix,
+          kStoreSilencePrefix,
+          cluster::kFormerKeyPrefix,
+          cluster::kUpgradeMarkerKey,
+          cluster::kCdnErasurePrefix,
+          cluster::kKeyPrefix + "archive_comparison"};
 }
 
 struct Offer {
