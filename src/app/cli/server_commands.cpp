@@ -161,7 +161,8 @@ Status run_recovery(const NodeConfig& config, const store::RecoveryOptions& opti
   for (const pb::PlacedStore& store : (*map)->stores()) store_ids.push_back(store.node_id());
   log_info(
       "incarnation {} has begun with the stores {}. If the cluster had others with data, their "
-      "takes are not found until they run",
+      "takes are not found until they run. If several stores have restarted since their last "
+      "reports, they wait for an accepted loss (docs/runbooks/etcd-lost.md)",
       (*map)->incarnation(), fmt::join(store_ids, ", "));
   return {};
 }
