@@ -96,12 +96,12 @@ class DiskFaultRun {
   }
 
   /// Only store 0 gets hidden rollbacks: nothing can reveal those of two (docs/limits.md).
-  void restore_disk(size_t index, size_t age) {
+  void restore_disk(size_t index, size_t age, bool is_recovery_due = false) {
     Machine& machine = machines_[index];
     const Backup& backup =
         machine.backups[machine.backups.size() - 1 - age % machine.backups.size()];
     cluster_.kill_store(index);
-    if (index == 0 || !is_rollback_hidden(index, backup)) {
+    if (index == 0 || is_recovery_due || !is_rollback_hidden(index, backup)) {
       cluster_.stores[index].disk.restore_image(backup.image);
       machine.file = backup.file;
     }
@@ -128,7 +128,7 @@ class DiskFaultRun {
   }
 
   /// Empties etcd or restores it, and runs `cuckoo cluster recover --force`.
-  void recover_etcd(bool is_restored) {
+  void recover_etcd(bool is_restored, size_t restored_disk_count) {
     end_outages();
     simulator::Etcd& etcd = cluster_.simulation.etcd;
     simulator::Network::HostSet store_ids;
@@ -138,6 +138,7 @@ class DiskFaultRun {
     etcd.kill_all_members();
     etcd.get_key_space() = etcd_backup_;
     if (!is_restored) etcd.get_key_space().erase_all();
+    for (size_t index = 0; index < restored_disk_count; ++index) restore_disk(index, 0, true);
     etcd.restart_all_members();
     cluster_.run_for(3s);
     std::ignore = cluster_.recover_cluster({.is_forced = true, .timeout = 2s});
@@ -145,6 +146,19 @@ class DiskFaultRun {
     // If no disk has a map, the recovery fails, and every read stays unavailable.
     is_etcd_usable_ = static_cast<bool>(cluster_.recover_cluster(
         {.is_forced = true, .accepts_missing_quorum = true, .timeout = 20s}));
+  }
+
+  /// Stores 0 and 1 then both lack the takes that store 2 has missed.
+  void replace_store_beside_hidden_rollback() {
+    end_outages();
+    run_load(7s);
+    cluster_.kill_store(2);
+    partitions_.push_back(cluster_.simulation.network.add_partition({"store-0"}, kEtcdMemberHosts));
+    back_up_disk(0);
+    run_load(8s);
+    wipe_disk(1);
+    restore_disk(0, 0);
+    end_outages();
   }
 
   void end_outages() {
@@ -161,7 +175,8 @@ class DiskFaultRun {
     const size_t affected_count = 1 + draw_index(store_count);
     const size_t age = draw_index(3);
     const uint32_t kind = draw_index(24);
-    if (kind == 0) return recover_etcd(draw_index(2) == 0);
+    if (kind == 0) return recover_etcd(age == 0, draw_index(2) * affected_count);
+    if (kind == 1) return replace_store_beside_hidden_rollback();
     if (kind < 5) return accept_losses();
     if (kind < 9) return end_outages();
     for (size_t offset = 0; offset < affected_count; ++offset) {
@@ -233,6 +248,11 @@ class DiskFaultRun {
     end_outages();
     run_load(15s);
     if (!is_etcd_usable_) return;
+    // Restored disks can make two recoveries choose one incarnation. The nodes then ask for a
+    // third.
+    if (!cluster_.stores[0].node->key_value_store.is_usable()) {
+      ASSERT_TRUE(cluster_.recover_cluster({.accepts_missing_quorum = true}));
+    }
     cluster_.options.readmits_disk = true;
     for (size_t index = 0; index < machines_.size(); ++index) start_store(index);
     for (int round = 0; round < 3; ++round) {
@@ -256,7 +276,7 @@ class DiskFaultRun {
 
 TEST(SlowRandomDiskFaults, EveryReadIsRightOrUnavailable) {
   ReadCounts counts;
-  run_seeds("1-12", [&](uint64_t seed) { DiskFaultRun(seed, counts).run_faults(); });
+  run_seeds("1-16", [&](uint64_t seed) { DiskFaultRun(seed, counts).run_faults(); });
   fmt::print("{} reads were answered, and {} were unavailable\n", counts.answered,
              counts.unavailable);
   EXPECT_GT(counts.answered, 0);
