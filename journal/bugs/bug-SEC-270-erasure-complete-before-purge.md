@@ -1,4 +1,4 @@
-# SEC-270: an erasure was complete while the stores' files had the voice (fixed)
+# SEC-270: an erasure was complete while the stores' files had the voice (fixed for audio)
 
 **Found by.** A review of the documented limits.
 

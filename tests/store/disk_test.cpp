@@ -14,6 +14,7 @@
 #include "store/disk/retired_segments.h"
 #include "store/disk/zeroing_waiters.h"
 #include "store/replica/take_table.h"
+#include "tests/known_issue.h"
 #include "tests/store/store_cluster.h"
 
 namespace cuckoo::store {
@@ -688,6 +689,10 @@ TEST_F(ClosedSegment, ZeroingIsNotConfirmedWhileTheIndexLacksSpaceForItsPurge) {
   EXPECT_EQ(finished.size(), 0);
   ASSERT_TRUE(waiters.erase_dead_extents(*database, 300 << 20, finished));
   EXPECT_EQ(finished.size(), 1);
+  // Only the purge, which is batched, removes the user's hash from the index's files.
+  run_write([](DiskReader& reader) {
+    EXPECT_KNOWN_ISSUE("SEC-270", EXPECT_FALSE(reader.read_record(make_purge_request_key("uab"))));
+  });
 }
 
 TEST_F(ClosedSegment, ErasingAllItsBlobsSparesACommitThatIsNotIndexedYet) {
