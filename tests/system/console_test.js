@@ -220,6 +220,15 @@ async function checkTakeOfMutedSinger({ page, cluster, take }) {
   await page.unrouteAll();
 }
 
+async function checkSongTitle({ page, cluster }) {
+  await cluster.runCommand("song", "add", "voice-0.wav", "--title=Our song");
+  const [{ id }] = (await cluster.callApi("GET", "/v1/songs")).songs;
+  const { room_id: roomId } = await cluster.queryJson("room", "create", "--seats=2");
+  await cluster.callApi("POST", `/v1/rooms/${roomId}/commands`, { kind: "set_song", song: { id } });
+  await page.goto(`${cluster.origin}/#room=${roomId}`);
+  await page.locator(".statistic", { hasText: "Our song" }).waitFor();
+}
+
 async function checkSearchForDotSegment({ page }) {
   await page.getByLabel("User, take or room id").fill("..");
   await page.keyboard.press("Enter");
@@ -287,6 +296,7 @@ test("the console on a real cluster", async (t) => {
     checkTakeOfClosedRoom,
     checkTakeOfMutedSinger,
     checkSearchForDotSegment,
+    checkSongTitle,
     checkFullCluster,
     checkLossOfAllMixers,
   ];

@@ -4,6 +4,7 @@ import { createElement } from "./dom.js";
 import { formatCount, formatDelay, formatPosition } from "./format.js";
 import { RoomHistory } from "./link_history.js";
 import { renderMemberTable } from "./member_table.js";
+import { getSongTitle } from "./song_titles.js";
 import { renderTakeTable } from "./take_table.js";
 
 /** @param {Room} room */
@@ -16,7 +17,7 @@ function renderRoomStatistics(room) {
     renderStatistic(
       "Song position",
       room.is_reachable ? formatPosition(room.frame_index ?? 0) : "unknown",
-      room.song?.id || "no song chosen",
+      getSongTitle(room.song?.id) || "no song chosen",
     ),
     renderStatistic("Members", formatCount(room.members.length), `of ${seatCount} seats`),
     renderStatistic("Mix deadline", deadline, "after a frame's end"),

@@ -2,6 +2,7 @@ import { callApi } from "./api.js";
 import * as components from "./components.js";
 import { createElement } from "./dom.js";
 import { formatDate, formatPosition } from "./format.js";
+import { getSongTitle } from "./song_titles.js";
 
 const COLUMNS = ["Take", "State", "Started", "Length", "Song", "Singers", ""];
 
@@ -29,7 +30,7 @@ function renderTakeCells(take) {
     renderTakeBadge(take),
     formatDate(take.started_unix_ms),
     take.state === "finished" ? formatPosition(take.frame_count) : "",
-    createElement("bdi", { class: "clipped" }, take.song?.id ?? ""),
+    createElement("bdi", { class: "clipped" }, getSongTitle(take.song?.id)),
     components.renderNames(take.singers),
     renderShareButton(take),
   ];

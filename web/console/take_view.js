@@ -3,6 +3,7 @@ import * as components from "./components.js";
 import { createElement } from "./dom.js";
 import { FRAMES_PER_SECOND, formatDate, formatDelay, formatPosition } from "./format.js";
 import { computePercentages, diagnoseLink, renderPercent } from "./link_quality.js";
+import { getSongTitle } from "./song_titles.js";
 import { renderShareButton, renderTakeBadge } from "./take_table.js";
 
 const LIVE_COLUMNS = [
@@ -161,7 +162,7 @@ function renderTakeStatistics(take) {
     renderStatistic(
       "Length",
       isFinished ? formatPosition(take.frame_count) : "unknown",
-      song?.id || "no song chosen",
+      getSongTitle(song?.id) || "no song chosen",
     ),
     renderStatistic(
       "Recording",
