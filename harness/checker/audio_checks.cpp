@@ -222,19 +222,6 @@ void check_mix_streams(RoomView& room, const ClientView& listener) {
   }
 }
 
-/// Whether the frame was played at its own speed from an undisturbed decoder. A time stretch cuts
-/// through the markers of the frames that it touches.
-bool is_played_unmodified(const ClientView& client, const history::PlayoutRecord& playout) {
-  for (const int distance : {-1, 1, 2}) {
-    const history::PlayoutRecord* other = client.get_records(playout.tick + distance).playout;
-    if (other == nullptr || (distance < 0 && other->is_concealed) ||
-        std::chrono::abs(other->time - distance * kFrameDuration - playout.time) > 500us) {
-      return false;
-    }
-  }
-  return true;
-}
-
 void check_speaker_markers(RoomView& room, const ClientView& client) {
   std::map<Tick, OffsetSpread> spreads;
   for (const history::SpeakerMarkerRecord& marker : client.records.speaker_markers) {
@@ -244,8 +231,7 @@ void check_speaker_markers(RoomView& room, const ClientView& client) {
       return capture != nullptr && capture->seat_index == marker.seat_index &&
              is_exempt_from_alignment(singer, capture->time);
     });
-    if (playout == nullptr || is_singer_exempt || is_exempt_from_alignment(client, playout->time) ||
-        !is_played_unmodified(client, *playout)) {
+    if (playout == nullptr || is_singer_exempt || is_exempt_from_alignment(client, playout->time)) {
       continue;
     }
     spreads[marker.tick].add_offset(marker.offset);

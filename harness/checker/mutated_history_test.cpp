@@ -682,8 +682,8 @@ TEST_F(MutatedHistory, MisalignedOutputNextToAModifiedFrame) {
     return is_caught(Check::kAlignment, "speaker output");
   };
   EXPECT_TRUE(is_caught_after(false, 0ms));
-  EXPECT_KNOWN_ISSUE("CHECK-3", EXPECT_TRUE(is_caught_after(true, 0ms)));
-  EXPECT_KNOWN_ISSUE("CHECK-3", EXPECT_TRUE(is_caught_after(false, 1ms)));
+  EXPECT_TRUE(is_caught_after(true, 0ms));
+  EXPECT_TRUE(is_caught_after(false, 1ms));
 }
 
 TEST_F(MutatedHistory, ConstantDelayOfATappedMixer) {

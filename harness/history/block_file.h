@@ -10,7 +10,7 @@
 namespace cuckoo::history {
 
 /// Covers the history, the summary and tap files.
-inline constexpr uint32_t kFormatVersion = 8;
+inline constexpr uint32_t kFormatVersion = 9;
 
 /// A versioned file of checksummed blocks. `kind` is "history", "summary" or "tap".
 Status write_block_file(const std::filesystem::path& path, std::string_view kind,

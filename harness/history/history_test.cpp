@@ -45,7 +45,7 @@ class HistoryFile : public testing::Test {
   void TearDown() override { std::filesystem::remove(path); }
 
   void overwrite_byte(std::streamoff offset) const {
-    std::fstream(path, std::ios::in | std::ios::out).seekp(offset).put('9');
+    std::fstream(path, std::ios::in | std::ios::out).seekp(offset).put('0');
   }
 
   const History history = record_history();
@@ -66,7 +66,7 @@ TEST_F(HistoryFile, ReadsBackWhatWasWritten) {
 
 TEST_F(HistoryFile, RefusesAnotherVersion) {
   overwrite_byte(std::ssize(std::string_view("cuckoo history ")));
-  EXPECT_THAT(read_history(path, 1).error().message, HasSubstr("format version 8"));
+  EXPECT_THAT(read_history(path, 1).error().message, HasSubstr("format version 9"));
 }
 
 TEST_F(HistoryFile, RefusesACorruptFile) {

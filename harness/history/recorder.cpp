@@ -121,6 +121,8 @@ ClientRecorder::ClientRecorder(RoomHistory& room, ClientDescription description,
     : room_(room), client_(room.clients.emplace_back()) {
   client_.description = std::move(description);
   client_.start_time = to_timestamp(now);
+  if (client_.description.has_audio_path)
+    speaker_probe_ = std::make_unique<SpeakerProbe>(room_, client_);
 }
 
 ClientRecorder::~ClientRecorder() = default;
@@ -210,13 +212,13 @@ void ClientRecorder::record_round_trip(uint32_t mixer_id, Duration request_time,
   least = std::min(least, round_trip_us);
 }
 
-void ClientRecorder::record_playout(const PlayoutRecord& playout) {
+void ClientRecorder::record_playout(const PlayoutRecord& playout, PlayoutLayout layout) {
   client_.playouts.push_back(playout);
+  if (speaker_probe_) speaker_probe_->add_layout(layout);
 }
 
 void ClientRecorder::record_speaker_output(Duration first_sample_time,
                                            std::span<const float> samples) {
-  if (!speaker_probe_) speaker_probe_ = std::make_unique<SpeakerProbe>(room_, client_);
   speaker_probe_->add_output(first_sample_time, samples);
 }
 

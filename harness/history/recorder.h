@@ -13,6 +13,12 @@ namespace cuckoo::history {
 
 class SpeakerProbe;
 
+/// Where a played frame's samples lie, as client::PlayoutReport claims it.
+struct PlayoutLayout {
+  int delay_samples = 0;
+  int stretch_samples = 0;
+};
+
 /// Returns the first eight encrypted bytes of a media packet, or 0 for any other datagram.
 PacketId read_packet_id(ByteSpan datagram);
 
@@ -58,7 +64,7 @@ class ClientRecorder {
   /// uplink.
   void record_round_trip(uint32_t mixer_id, Duration request_time, Duration hold_time,
                          Duration departure_time);
-  void record_playout(const PlayoutRecord& playout);
+  void record_playout(const PlayoutRecord& playout, PlayoutLayout layout = {});
   /// For clients with the audio path: consecutive blocks of what leaves the speaker, passed within
   /// 500 ms of the record_playout() calls that describe them.
   void record_speaker_output(Duration first_sample_time, std::span<const float> samples);

@@ -185,7 +185,8 @@ void LoadClient::on_frame_played(const client::PlayoutReport& report) {
                             .stamp = report.stamp,
                             .time = to_timestamp(to_run_time(report.heard_at)),
                             .mixed_seats = report.mixed_seats,
-                            .is_concealed = report.is_concealed});
+                            .is_concealed = report.is_concealed},
+                           {report.delay_samples, report.stretch_samples});
 }
 
 void LoadClient::on_clock_sample(const session::ClockSample& sample) { clock_sample_ = sample; }

@@ -9,6 +9,7 @@ constexpr int kNearSamples = 36;
 constexpr int kWindowStepSamples = 120;
 // Noise reaches confidence c in about 10^-c of the independent offsets tried: a few near the
 // expected position, and a few hundred in the whole search.
+constexpr double kCertainConfidence = 12;
 constexpr double kClearConfidence = 6;
 constexpr double kWeakConfidence = 2.5;
 
@@ -31,10 +32,9 @@ std::optional<BandSpectrum> analyze_frame(std::span<const float> audio, int64_t 
   return BandSpectrum(samples, seat_index);
 }
 
-}  // namespace
-
-std::optional<double> locate_marker(std::span<const float> audio, int64_t expected_index,
-                                    size_t seat_index, MarkerId id, double rate) {
+std::optional<double> search_marker(std::span<const float> audio, int64_t expected_index,
+                                    size_t seat_index, MarkerId id, double rate,
+                                    double min_distant_confidence) {
   const auto match_window = [&](int shift, int max_offset) -> MarkerMatch {
     const auto spectrum = analyze_frame(audio, expected_index + shift, seat_index, rate);
     if (!spectrum) return {};
@@ -53,10 +53,24 @@ std::optional<double> locate_marker(std::span<const float> audio, int64_t expect
   }
   // A weak match counts only at the expected position, where few offsets were tried.
   if (near.confidence >= kWeakConfidence &&
-      best.confidence < near.confidence + kClearConfidence - kWeakConfidence) {
+      (best.confidence < near.confidence + kClearConfidence - kWeakConfidence ||
+       best.confidence < min_distant_confidence)) {
     return near.offset_samples;
   }
-  return best.confidence >= kClearConfidence ? std::optional(best.offset_samples) : std::nullopt;
+  if (best.confidence < min_distant_confidence) return std::nullopt;
+  return best.offset_samples;
+}
+
+}  // namespace
+
+std::optional<double> locate_marker(std::span<const float> audio, int64_t expected_index,
+                                    size_t seat_index, MarkerId id, double rate) {
+  return search_marker(audio, expected_index, seat_index, id, rate, kClearConfidence);
+}
+
+std::optional<double> locate_partial_marker(std::span<const float> audio, int64_t expected_index,
+                                            size_t seat_index, MarkerId id, double rate) {
+  return search_marker(audio, expected_index, seat_index, id, rate, kCertainConfidence);
 }
 
 }  // namespace cuckoo::markers

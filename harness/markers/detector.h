@@ -15,4 +15,9 @@ inline constexpr int kSearchSamples = 1440;
 std::optional<double> locate_marker(std::span<const float> audio, int64_t expected_index,
                                     size_t seat_index, MarkerId id, double rate = 1);
 
+/// As locate_marker(), for a frame that may have lost its marker. A search then often meets only
+/// noise, so a match away from `expected_index` needs more confidence.
+std::optional<double> locate_partial_marker(std::span<const float> audio, int64_t expected_index,
+                                            size_t seat_index, MarkerId id, double rate);
+
 }  // namespace cuckoo::markers

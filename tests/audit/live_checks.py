@@ -29,23 +29,12 @@ def is_heard(capture: Capture | None, playout: Playout | None) -> bool:
 
 def check_alignment(index: RoomIndex, results: Results) -> None:
     for client in index.room.clients:
-        playouts = index.playouts[client]
-        for tick, group in itertools.groupby(client.speaker_markers, lambda marker: marker.tick):
-            if not playouts.keys() >= {tick - 1, tick, tick + 1}:
-                continue
+        for _, group in itertools.groupby(client.speaker_markers, lambda marker: marker.tick):
             markers = list(group)
-            # Lengthening a frame moves all its markers together. Shortening destroys them.
-            stretch_ms = playouts[tick + 1].time - playouts[tick].time - FRAME_MS
-            if stretch_ms < -0.1:
-                continue
-            intact_seats = 0xff if stretch_ms < 0.1 else 0
-            for playout in (playouts[tick - 1], playouts[tick], playouts[tick + 1]):
-                intact_seats &= 0 if playout.is_concealed else playout.mixed_seats
-            offsets = [marker.offset for marker in markers if marker.is_found] or [0]
-            error_ms = max(max(offsets) - min(offsets), max(offsets) - stretch_ms, -min(offsets))
+            offsets = [0, *(marker.offset for marker in markers if marker.is_found)]
+            error_ms = max(offsets) - min(offsets)
             results.add_figure("alignment_error_ms", error_ms, 2)
-            is_complete = all(marker.is_found for marker in markers
-                              if intact_seats >> marker.seat_index & 1)
+            is_complete = all(marker.is_found for marker in markers)
             results.add_case("alignment", is_complete and error_ms <= MAX_ALIGNMENT_ERROR_MS,
                              client, markers)
 
