@@ -71,8 +71,15 @@ void check_stability(RoomView& room) {
   }
 }
 
+uint64_t count_violations(const Summary& summary) {
+  uint64_t violation_count = 0;
+  for (const CheckResult& check : summary.checks) violation_count += check.violation_count;
+  return violation_count;
+}
+
 void summarize_room(const history::RoomHistory& records, const history::RunHistory& run,
                     Summary& summary) {
+  const uint64_t earlier_violation_count = count_violations(summary);
   RoomView room(records, run, summary);
   ++(records.room_id != 0 ? room.group.rooms_admitted : room.group.rooms_refused);
   for (const ClientView& client : room.clients) {
@@ -92,7 +99,8 @@ void summarize_room(const history::RoomHistory& records, const history::RunHisto
   merge_quality(room.group.quality, quality);
   summary.rooms.push_back({records.room_index, records.room_id, records.group_name,
                            records.seat_count, records.admission, records.close_time,
-                           quality.lag.get_percentile_ms(0.99), quality.concealed});
+                           quality.lag.get_percentile_ms(0.99), quality.concealed,
+                           count_violations(summary) - earlier_violation_count});
 }
 
 }  // namespace

@@ -104,6 +104,7 @@ struct GroupFigures {
   uint64_t frames_sent = 0;      ///< Talk included.
   uint64_t frames_captured = 0;  ///< In takes.
   uint64_t frames_saved = 0;
+  uint64_t frames_unread = 0;  ///< Saved, in takes that were never read back.
   uint64_t takes_finished = 0;
   uint64_t takeover_count = 0;
   uint64_t false_takeover_count = 0;
@@ -119,9 +120,9 @@ struct GroupFigures {
   Histogram save_latency;
   Histogram finish_latency;
   CUCKOO_FIELDS(rooms_admitted, rooms_refused, frames_sent, frames_captured, frames_saved,
-                takes_finished, takeover_count, false_takeover_count, rejoin_count, uplink_bytes,
-                downlink_bytes, member_milliseconds, singer_count_changes, quality, alignment_error,
-                failover_gap, save_latency, finish_latency)
+                frames_unread, takes_finished, takeover_count, false_takeover_count, rejoin_count,
+                uplink_bytes, downlink_bytes, member_milliseconds, singer_count_changes, quality,
+                alignment_error, failover_gap, save_latency, finish_latency)
 
   [[nodiscard]] int64_t get_peak_singers() const;
 };
@@ -145,8 +146,9 @@ struct RoomFigures {
   Timestamp close_time{};
   double lag_p99_ms = 0;
   Share concealed;
+  uint64_t violation_count = 0;  ///< Without those of pooled limits.
   CUCKOO_FIELDS(room_index, room_id, group_name, seat_count, admission, close_time, lag_p99_ms,
-                concealed)
+                concealed, violation_count)
 };
 
 struct Summary {

@@ -350,8 +350,9 @@ class TakeChecker {
   void check_frame(const Stem& stem, const FrameOutcome& frame) {
     const history::CaptureRecord& capture = *frame.capture;
     const TakeState& take = takes_[capture.stamp.take_number];
-    if (take.is_blocked && !take.is_read()) return;
     const bool is_saved = frame.save_time != history::kNever;
+    if (is_saved && !take.is_read()) ++room_.group.frames_unread;
+    if (take.is_blocked && !take.is_read()) return;
     // Every acknowledged frame must be read back, but only a later loss of a store tests it.
     if (frame.save_time < last_store_loss_) room_.add_cases(Check::kSavedDurable);
     if (is_saved && !frame.is_read) {

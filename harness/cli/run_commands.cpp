@@ -90,34 +90,34 @@ Result<history::History> run_local_cluster(const workload::Workload& workload,
   return load::run_real_workload(workload, *cluster, options);
 }
 
-Result<history::History> run_own_cluster(const Arguments& arguments,
-                                         const workload::Workload& workload,
-                                         const load::RunOptions& options,
-                                         const fs::path& directory) {
-  // A new name for each run, so that only files of this run are ever deleted.
-  const fs::path nodes_directory =
-      directory / fmt::format("nodes-{}", to_unix_ms(std::chrono::system_clock::now()));
-  fs::create_directory(nodes_directory);
-  Result<history::History> history =
-      arguments.hosts.empty() ? run_local_cluster(workload, options, nodes_directory)
-                              : run_host_share(arguments, workload, options, nodes_directory);
+/// Keeps the nodes' logs and settings.
+void delete_disks(const fs::path& nodes_directory) {
+  if (!fs::exists(nodes_directory)) return;
   for (const fs::directory_entry& node : fs::directory_iterator(nodes_directory)) {
-    if (arguments.keeps_data || !node.is_directory()) continue;
+    if (!node.is_directory()) continue;
     for (const fs::directory_entry& entry : fs::directory_iterator(node)) {
       if (entry.is_directory()) fs::remove_all(entry);
     }
   }
-  return history;
+}
+
+/// Whether a saved frame was not read back, so that only the disks can show what became of it.
+bool lacks_saved_frames(const checker::Summary& summary) {
+  return summary.compute_totals().frames_unread > 0 ||
+         summary.get_check(checker::Check::kSavedDurable).violation_count > 0;
 }
 
 Result<history::History> record_history(const Arguments& arguments,
                                         const workload::Workload& workload,
-                                        load::RunOptions options, const fs::path& directory) {
+                                        load::RunOptions options, const fs::path& nodes_directory) {
   options.thread_count = arguments.thread_count;
   if (arguments.is_simulated) return simulator::simulate_workload(workload, options);
-  options.take_path = directory / "take.wav";
-  if (arguments.config_path.empty())
-    return run_own_cluster(arguments, workload, options, directory);
+  options.take_path = nodes_directory.parent_path() / "take.wav";
+  if (arguments.config_path.empty()) {
+    fs::create_directory(nodes_directory);
+    return arguments.hosts.empty() ? run_local_cluster(workload, options, nodes_directory)
+                                   : run_host_share(arguments, workload, options, nodes_directory);
+  }
   if (!workload.faults.empty()) return ExternalCluster::make_error();
   const Result<config::ClientConfig> config = config::load_client_config(arguments.config_path);
   if (!config) return config.error();
@@ -131,9 +131,17 @@ Result<history::History> record_history(const Arguments& arguments,
 Result<checker::Verdict> run_and_check(const Arguments& arguments,
                                        const workload::Workload& workload,
                                        const load::RunOptions& options, const fs::path& directory) {
-  const Result<history::History> history = record_history(arguments, workload, options, directory);
-  if (!history) return history.error();
-  return report::check_and_write_run(*history, directory, arguments.thread_count);
+  // A new name for each run, so that only files of this run are ever deleted.
+  const fs::path nodes_directory =
+      directory / fmt::format("nodes-{}", to_unix_ms(std::chrono::system_clock::now()));
+  const Result<history::History> history =
+      record_history(arguments, workload, options, nodes_directory);
+  Result<checker::Verdict> verdict =
+      history ? report::check_and_write_run(*history, directory, arguments.thread_count)
+              : history.error();
+  if (!arguments.keeps_data && !(verdict && lacks_saved_frames(verdict->summary)))
+    delete_disks(nodes_directory);
+  return verdict;
 }
 
 /// Moves the history of a run up to the output directory, and copies its reports there.

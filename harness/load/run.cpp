@@ -5,6 +5,7 @@
 #include <fstream>
 
 #include "base/log.h"
+#include "harness/load/abandoned_rooms.h"
 #include "harness/load/fault_injector.h"
 #include "harness/load/room_distributor.h"
 #include "harness/load/room_driver.h"
@@ -186,6 +187,7 @@ class Run {
     }) && read_takes();
     if (is_complete && !options_.take_path.empty()) save_take();
     stop_clients();
+    if (!is_complete) read_takes_without_clients(context, faults);
     clear_finish_times_after(rooms_end_time);
     if (options_.shards == nullptr) return;
     faults.stop_recording();
@@ -439,6 +441,18 @@ class Run {
       }
     }
     return testbed_.run_until([&] { return pending_count_ == 0; });
+  }
+
+  /// The client hosts have given up, so the control host closes their rooms and reads the takes.
+  void read_takes_without_clients(const RunContext& context, const FaultInjector& faults) {
+    log_warning("the load generator gave up; closing its rooms and reading their takes back");
+    while (!testbed_.run_until([&] { return faults.is_finished(); })) {
+    }
+    testbed_.get_cluster().release_mixer_cores();
+    wait_for(read_abandoned_rooms(
+        context, scheduler_, random_,
+        [this] { return create_api_client(access_.coordinator_addresses); }, kLateTakeTimeout,
+        history_));
   }
 
   void save_take() {

@@ -1,7 +1,10 @@
 #include "harness/report/report.h"
 
+#include <fmt/core.h>
+
 #include <fstream>
 #include <optional>
+#include <set>
 
 #include "harness/history/block_file.h"
 #include "harness/history/codec.h"
@@ -37,6 +40,27 @@ Result<checker::Summary> load_summary(const std::filesystem::path& directory, si
   return summary;
 }
 
+/// Replaces `directory` by one with a history of its own for each room that has a violation.
+Status write_violating_rooms(const history::History& history, const checker::Summary& summary,
+                             const std::filesystem::path& directory) {
+  std::set<uint32_t> room_indexes;
+  for (const checker::RoomFigures& room : summary.rooms) {
+    if (room.violation_count > 0) room_indexes.insert(room.room_index);
+  }
+  std::error_code error;  // A failure shows when the file is written.
+  std::filesystem::remove_all(directory, error);
+  std::array blocks{history::encode_value(history.run), std::string()};
+  for (const history::RoomHistory& room : history.rooms) {
+    if (!room_indexes.contains(room.room_index)) continue;
+    const std::filesystem::path path = directory / fmt::format("room-{}", room.room_index);
+    std::filesystem::create_directories(path, error);
+    blocks[1] = history::encode_value(room);
+    Status status = history::write_block_file(path / history::kHistoryFileName, "history", blocks);
+    if (!status) return status;
+  }
+  return {};
+}
+
 }  // namespace
 
 Status write_reports(const checker::Verdict& verdict,
@@ -58,6 +82,8 @@ Result<checker::Verdict> check_and_write_run(const history::History& history,
   if (!status) return status.error();
   checker::Verdict verdict = checker::compute_verdict(std::move(summary));
   status = write_reports(verdict, output_directory);
+  if (!status) return status.error();
+  status = write_violating_rooms(history, verdict.summary, output_directory / "violating-rooms");
   if (!status) return status.error();
   return verdict;
 }

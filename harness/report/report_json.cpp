@@ -70,6 +70,7 @@ Json describe_group(const checker::GroupFigures& group) {
           {"peak_singers", group.get_peak_singers()},
           {"frames_captured", group.frames_captured},
           {"frames_saved", group.frames_saved},
+          {"frames_unread", group.frames_unread},
           {"takes_finished", group.takes_finished},
           {"alignment_error_ms", describe_histogram(group.alignment_error)},
           {"mix_lag_ms", describe_histogram(group.quality.lag)},

@@ -6,6 +6,8 @@
 #include <nlohmann/json.hpp>
 
 #include "harness/checker/test_workload.h"
+#include "harness/history/codec.h"
+#include "harness/history/history_file.h"
 
 namespace cuckoo::report {
 namespace {
@@ -48,6 +50,26 @@ TEST_F(Report, HasTheFieldsOfTheInterface) {
   EXPECT_EQ(report.at("singers_per_mixer_core"), 3);
   // The stores and etcd keep 0.7 of a core busy, and so need one.
   EXPECT_EQ(report.at("singers_per_server_core"), 2.25);
+}
+
+TEST_F(Report, CountsUnreadFramesAndKeepsTheHistoryOfTheirRoom) {
+  const std::filesystem::path rooms_directory = directory / "violating-rooms";
+  history::RoomHistory& room = history.rooms.at(1);
+  const size_t frame_count = room.takes.at(0).content.frames.size();
+  auto takes = std::exchange(room.takes, {});
+  checker::Verdict verdict = *check_and_write_run(history, directory, 2);
+  EXPECT_EQ(nlohmann::json::parse(format_json(verdict)).at("frames_unread"), frame_count);
+  EXPECT_THAT(format_text(verdict),
+              HasSubstr(std::to_string(frame_count) + " saved frames were never read back"));
+  EXPECT_EQ(std::distance(std::filesystem::directory_iterator(rooms_directory), {}), 1);
+  const auto kept = history::read_history(rooms_directory / "room-1/history.bin", 1);
+  ASSERT_TRUE(kept);
+  EXPECT_EQ(history::encode_value(kept->rooms.at(0)), history::encode_value(room));
+
+  room.takes = std::move(takes);
+  verdict = *check_and_write_run(history, directory, 2);
+  EXPECT_THAT(format_text(verdict), Not(HasSubstr("never read back")));
+  EXPECT_FALSE(std::filesystem::exists(rooms_directory));
 }
 
 TEST_F(Report, EscapesUserText) {

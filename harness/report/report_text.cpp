@@ -48,6 +48,11 @@ std::string format_text(const checker::Verdict& verdict) {
       get_number("rooms_admitted"), get_number("rooms_refused"), get_number("peak_singers"),
       get_number("concealed_percent"), get_number("frames_saved"), get_number("frames_captured"),
       get_number("takeovers"), get_number("false_takeovers"));
+  if (get_number("frames_unread") > 0) {
+    text +=
+        fmt::format("{:.0f} saved frames were never read back, so their loss is not ruled out\n",
+                    get_number("frames_unread"));
+  }
   if (!verdict.summary.run.is_simulated) {
     const history::ScheduleAccuracy& schedule_accuracy = verdict.summary.run.schedule_accuracy;
     text += fmt::format("load generator: {} of {} frames over 5 ms late, at most {:.1f} ms\n",
