@@ -1216,6 +1216,10 @@ for take_id, take in final_takes.items():
                 run for d in participant["declarations"] for run in d["ranges"]
             )
             is_declared = all(d["version"] for d in participant["declarations"])
+            missed_count = sum(
+                d["unplayed_frame_count"] + d.get("missed_frame_count", 0)
+                for d in participant["declarations"]
+            )
             context = take_id, f"revision {revision}", user_id
             check(
                 "S6 ranges, holes, missing",
@@ -1228,7 +1232,8 @@ for take_id, take in final_takes.items():
             )
             check(
                 "S5 is_complete",
-                participant["is_complete"] == (is_declared and declared <= stored),
+                participant["is_complete"]
+                == (is_declared and declared <= stored and missed_count == 0),
                 *context,
                 participant["declarations"],
                 participant["windows"],
@@ -1264,11 +1269,20 @@ for take_id, take in final_takes.items():
                     and f["t0"] < min(played.values()) < f["t"] + 1
                     for f in by_kind["phone_fault"]
                 )
+                # A suspended app has no microphone, and declares the frames that it missed.
+                was_suspended = any(
+                    f["user"] == user_id
+                    and f["action"] == "suspend"
+                    and f["t0"] < max(played.values()) + 1
+                    and f["t"] > min(played.values()) - 1
+                    for f in by_kind["phone_fault"]
+                )
                 check(
                     "K25 S5 take that began while offline is declared"
                     if has_missed_take
                     else "S1 S5 stem is complete at the end",
-                    participant["is_complete"],
+                    participant["is_complete"]
+                    or (was_suspended and missed_count > 0 and is_declared and declared <= stored),
                     *context,
                     [(d["instance_id"][:4], d["version"]) for d in participant["declarations"]],
                     format_stamps(declared - stored),
@@ -1415,6 +1429,15 @@ for user_id, runs in user_phones.items():
     ):
         saved_count = sum(run["last"]["saved"] for run in runs)
         kill_count = sum(not run["is_upload"] and not run["end"] for run in runs)
+        # Unlike the next check, this holds whatever was still unacknowledged at the end.
+        check(
+            "B2 stored count is at least the saved count",
+            kill_count or saved_count <= stored_counts[user_id],
+            user_id,
+            saved_count,
+            stored_counts[user_id],
+            count=0 if kill_count else saved_count,
+        )
         if not kill_count:
             check(
                 "B2 B3 saved count equals stored count",
