@@ -1213,7 +1213,8 @@ components:
         name: {type: string}
     TakeState:
       type: string
-      enum: [recording, saving, finished]
+      enum: [recording, saving, finished, damaged]
+      description: Only a list's entry can be damaged. The take's reads then get data_loss.
     JoinRequest:
       type: object
       required: [instance_id, protocol_version]

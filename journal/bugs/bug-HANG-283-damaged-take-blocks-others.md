@@ -6,8 +6,8 @@
 
 **Cause.** Each of them read the take first, and failed with it.
 
-**Fix.** A deletion goes on after `data_loss`. Retention then uses the index entry and the first revision's document. A page of a list names such takes in `damaged_take_ids`, because leaving them out silently would be a wrong answer.
+**Fix.** A deletion goes on after `data_loss`. Retention then uses the index entry and the first revision's document. A list has such a take with the state `damaged`. Leaving it out, or naming it in a field that existing programs ignore, would be a wrong answer.
 
-**Cost.** A list can have that new field.
+**Cost.** A list can have that new state.
 
 **Tests.** `ArchiveDamage.AMovedTakeThatTheBucketHasLostCanBeDeleted`, `RetentionDeletesADamagedTake` and `AListNamesADamagedTakeAndGoesOn`.

@@ -10,4 +10,4 @@
 
 **Cost.** One shared GET per written object.
 
-**Tests.** `ArchiveGuardTest.WithoutAnArchiveRefusesAnotherBucketOnceOneIsUsed` and `EventFeedTest.AnotherBucketIsNotReportedAsALossOfEvents`.
+**Tests.** `ArchiveGuardTest.WithoutAnArchiveRefusesAnotherBucketOnceOneIsUsed`, for the guard's answer. No test fills etcd with the 500,000 events after which a whole coordinator reads such an object.

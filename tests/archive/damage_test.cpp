@@ -114,6 +114,23 @@ TEST(ArchiveDamage, AMovedTakeThatTheBucketHasLostCanBeDeleted) {
   EXPECT_TRUE(cluster.wait_for(client.get_manifest(take_id)).has_error(ErrorCode::kNotFound));
 }
 
+TEST(ArchiveDamage, AListNamesADamagedTakeAndGoesOn) {
+  ArchiveCluster cluster;
+  store::StoreClient& client = cluster.get_client();
+  const std::vector<TakeId> take_ids{cluster.record_take(20, true, TakeId{0xa1, 1}),
+                                     cluster.record_take(20, true, TakeId{0xa1, 2})};
+  cluster.start_coordinators();
+  ASSERT_TRUE(cluster.wait_until_moved(take_ids));
+  erase_objects(cluster, make_take_prefix(take_ids[1]) + "member-1-");
+  for (const auto& listing : {client.list_all_takes("", 9), client.list_user_takes("user-2", "", 9),
+                              client.list_room_takes(0xa1, "", 9)}) {
+    const Result<store::TakePage> page = cluster.wait_for(listing);
+    ASSERT_TRUE(page);
+    EXPECT_EQ(page->manifests.size(), 2);
+    EXPECT_THAT(page->damaged_take_ids, testing::ElementsAre(take_ids[1]));
+  }
+}
+
 TEST(ArchiveDamage, RetentionDeletesADamagedTake) {
   ArchiveCluster cluster(1, {.retention = 24h});
   const TakeId take_id = cluster.record_take();

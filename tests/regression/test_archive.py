@@ -120,6 +120,11 @@ def test_take_moves_accepts_an_upload_and_is_restored(sandbox, new_cluster, mini
     minio.send_request("PUT", part_key, part[:-1])
     exit_status, output = run_verification(cluster)
     assert exit_status == 1 and f"take {room.take_id} is damaged" in output
+    minio.send_request("DELETE", member_key)
+    restart_coordinator(cluster, minio.get_settings())
+    for path in ("/v1/takes", f"{room.path}/takes"):
+        (entry,) = cluster.api.call("GET", path)["takes"]
+        assert (entry["take_id"], entry["state"]) == (room.take_id, "damaged")
     cluster.api.call("DELETE", f"/v1/takes/{room.take_id}")
     assert cluster.api.get_final_response("GET", f"/v1/takes/{room.take_id}").status == 404
     assert not any("member-" in key and "tombstone" not in key for key in minio.list_keys())

@@ -3,6 +3,7 @@
 #include "audio/opus_codec.h"
 #include "audio/synthetic_voice.h"
 #include "coordinator/downloads/download_guard.h"
+#include "coordinator/downloads/download_limiter.h"
 #include "coordinator/downloads/kept_file_cleaner.h"
 #include "coordinator/downloads/kept_file_keys.h"
 #include "coordinator/downloads/test_workers.h"
@@ -270,6 +271,36 @@ TEST_F(ThreadedRenditionApiTest, ADownloadOutlastsTheRemovalOfItsKeptFileByAnEdi
   render_and_keep();
   ASSERT_EQ(count_keys(".entry"), 1);
   EXPECT_TRUE(wait_for(read_body(make_ready_future(response))).body == expected);
+}
+
+TEST_F(ThreadedRenditionApiTest, AKeptFileWithADamagedSizeIsRenderedAgain) {
+  const std::string expected = render_and_keep().body;
+  const auto entry = std::ranges::find_if(
+      bucket_.objects, [](const auto& object) { return object.first.ends_with(".entry"); });
+  entry->second[1] ^= 1;
+  const http::Response response = get(1, "/rendition?format=wav");
+  EXPECT_EQ(response.status, 200);
+  EXPECT_TRUE(response.body == expected);
+}
+
+TEST_F(ThreadedRenditionApiTest, ASilentBucketDoesNotUseUpTheDownloadPermits) {
+  constexpr uint32_t kBatchSize = 40;
+  constexpr uint32_t kTakeCount = 4 * kBatchSize;
+  static_assert(kTakeCount > DownloadLimiter::kMaxRenderings);
+  for (uint32_t index = 0; index < kTakeCount; ++index)
+    wait_for(cluster_.start_seal(store::make_description({0xb00 + index, 1}, 5)));
+  bucket_.faults.delay_probability = 1;
+  for (uint32_t first_index = 0; first_index < kTakeCount; first_index += kBatchSize) {
+    std::vector<Future<http::Response>> replies;
+    for (uint32_t index = first_index; index < first_index + kBatchSize; ++index) {
+      const std::string take_path = "/v1/takes/" + format_take_id({0xb00 + index, 1});
+      replies.push_back(send_request(0, "GET", take_path + "/rendition/description"));
+    }
+    for (const Future<http::Response>& reply : replies) ASSERT_EQ(wait_for(reply).status, 200);
+    cluster_.run_for(1s);
+    workers_.wait_until_idle(cluster_);
+  }
+  EXPECT_EQ(get(0, "/stems/1").status, 200);
 }
 
 TEST_F(ThreadedRenditionApiTest, AFileOfKnownSizeIsServedWithoutTemporarySpace) {

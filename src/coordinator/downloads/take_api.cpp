@@ -71,7 +71,7 @@ ApiReply TakeApi::list_finished_takes(ApiRequest request) {
   if (!takes) co_return takes.error();
   api::TakePage page;
   for (const pb::Manifest& manifest : takes->manifests)
-    *page.add_takes() = make_take_summary(manifest);
+    *page.add_takes() = summarize_listed_take(*takes, manifest);
   if (!takes->next_page_token.empty()) page.set_next_page_token(takes->next_page_token);
   co_return api::make_json_response(page);
 }

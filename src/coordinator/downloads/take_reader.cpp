@@ -120,6 +120,16 @@ Future<Result<SnapshotPointer>> TakeReader::get_snapshot(const ApiRequest& reque
   return get_snapshot(request.take_id, request.revision);
 }
 
+api::TakeSummary summarize_listed_take(const store::TakePage& page, const pb::Manifest& manifest) {
+  const pb::TakeDescription& description = manifest.description();
+  const TakeId take_id{description.room_id(), description.number()};
+  if (std::ranges::count(page.damaged_take_ids, take_id) == 0) return make_take_summary(manifest);
+  api::TakeSummary summary;
+  summary.set_take_id(format_take_id(take_id));
+  summary.set_state(api::TAKE_STATE_DAMAGED);
+  return summary;
+}
+
 Future<Result<api::TakePage>> TakeReader::list_room_takes(RoomId room_id, std::string page_token,
                                                           size_t limit) {
   const auto position = parse_page_token<1>(page_token);
@@ -137,7 +147,7 @@ Future<Result<api::TakePage>> TakeReader::list_room_takes(RoomId room_id, std::s
   const uint32_t after_number = position->numbers[0];
   std::map<uint32_t, api::TakeSummary> summaries;
   for (const pb::Manifest& manifest : finished->manifests) {
-    summaries[manifest.description().number()] = make_take_summary(manifest);
+    summaries[manifest.description().number()] = summarize_listed_take(*finished, manifest);
   }
   api::TakePage page;
   uint32_t last_number = std::numeric_limits<uint32_t>::max();

@@ -49,4 +49,7 @@ class TakeReader {
   TakeSnapshots snapshots_;
 };
 
+/// `manifest` is one of `page`'s.
+api::TakeSummary summarize_listed_take(const store::TakePage& page, const pb::Manifest& manifest);
+
 }  // namespace cuckoo::coordinator

@@ -342,7 +342,7 @@ ApiReply UploadApi::list_undeclared_takes(pb::UploadClaims claims, uint32_t afte
     if (!page) co_return page.error();
     for (const api::TakeSummary& summary : page->takes()) {
       const TakeId take_id = *parse_take_id(summary.take_id());
-      if (take_id.number <= after_number) continue;
+      if (take_id.number <= after_number || summary.state() == api::TAKE_STATE_DAMAGED) continue;
       const Result<api::Take> take = co_await take_reader_.get_take(take_id);
       if (!take) co_return take.error();
       if (owes_declaration(take->description(), claims))

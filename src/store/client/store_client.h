@@ -24,6 +24,8 @@ struct TakePage {
   std::vector<pb::Manifest> manifests;
   /// URL-safe text. Empty on the last page.
   std::string next_page_token;
+  /// Reading these gives kDataLoss, so their `manifests` have only the room id and the number.
+  std::vector<TakeId> damaged_take_ids;
 };
 
 struct UserErasure {

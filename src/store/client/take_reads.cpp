@@ -47,6 +47,12 @@ Future<Result<TakePage>> load_take_page(TakeIdPage ids, ManifestLoader load_mani
   page.manifests.resize(ids.take_ids.size());
   const auto load_entry = [&](size_t index) -> Future<Status> {
     Result<pb::Manifest> manifest = co_await load_manifest(index);
+    if (manifest.has_error(ErrorCode::kDataLoss)) {
+      const TakeId take_id = page.damaged_take_ids.emplace_back(ids.take_ids[index]);
+      page.manifests[index].mutable_description()->set_room_id(take_id.room_id);
+      page.manifests[index].mutable_description()->set_number(take_id.number);
+      co_return Status();
+    }
     if (manifest) page.manifests[index] = std::move(*manifest);
     co_return manifest || manifest.has_error(ErrorCode::kNotFound) ? Status() : manifest.error();
   };
