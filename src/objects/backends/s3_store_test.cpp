@@ -1,5 +1,6 @@
 #include "objects/backends/s3_store.h"
 
+#include <fmt/core.h>
 #include <gmock/gmock.h>
 
 #include <deque>
@@ -102,21 +103,20 @@ TEST(LifecycleRules, AreRefusedOnlyIfTheyCanAffectAnArchivedObject) {
   for (const char* filter : {"", "<Filter/>", "<Prefix>cluster</Prefix>",
                              "<Filter><Prefix>cluster-a/archive/takes/0</Prefix></Filter>",
                              "<Filter><ObjectSizeGreaterThan>9</ObjectSizeGreaterThan></Filter>"})
-    EXPECT_FALSE(is_rule_accepted(enabled + filter + expiration)) << filter;
+    EXPECT_FALSE(is_rule_accepted(fmt::format("{}{}{}", enabled, filter, expiration))) << filter;
   for (const char* filter :
        {"<Prefix>logs/</Prefix>", "<Filter><Prefix>cluster-a/renditions/</Prefix></Filter>",
         "<Filter><And><Prefix>cluster-b/</Prefix></And></Filter>",
         "<Filter><Tag><Key>k</Key><Value>v</Value></Tag></Filter>"})
-    EXPECT_TRUE(is_rule_accepted(enabled + filter + expiration)) << filter;
+    EXPECT_TRUE(is_rule_accepted(fmt::format("{}{}{}", enabled, filter, expiration))) << filter;
   EXPECT_TRUE(is_rule_accepted("<Status>Disabled</Status>" + expiration));
   EXPECT_TRUE(is_rule_accepted(enabled + "<Expiration><ExpiredObjectDeleteMarker>true"
                                          "</ExpiredObjectDeleteMarker></Expiration>"));
   for (const std::string name : {"STANDARD_IA", "GLACIER_IR", "GLACIER", "DEEP_ARCHIVE",
                                  "INTELLIGENT_TIERING", "CLOUDTIER"}) {
-    EXPECT_EQ(is_rule_accepted(enabled + "<Transition><Days>9</Days><StorageClass>" + name +
-                               "</StorageClass></Transition>"),
-              name == "STANDARD_IA" || name == "GLACIER_IR")
-        << name;
+    const std::string rule = fmt::format(
+        "{}<Transition><Days>9</Days><StorageClass>{}</StorageClass></Transition>", enabled, name);
+    EXPECT_EQ(is_rule_accepted(rule), name == "STANDARD_IA" || name == "GLACIER_IR") << name;
   }
 }
 
