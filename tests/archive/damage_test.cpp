@@ -4,6 +4,7 @@
 #include "store/client/annotation_writes.h"
 #include "store/client/take_annotations.h"
 #include "tests/archive/archive_cluster.h"
+#include "tests/known_issue.h"
 
 // Objects of the cluster's own bucket are missing or corrupt.
 
@@ -100,6 +101,35 @@ TEST(ArchiveDamage, VerificationAndReadsNoticeEachLostDocument) {
     ASSERT_TRUE(restored->wait_for(client.delete_take(take_id)));
     EXPECT_EQ(restored->verify_bucket()->damaged_take_count, 0);
   }
+}
+
+TEST(ArchiveDamage, VerificationNoticesTheLossOfATakeThatAnEarlierReleaseHasMoved) {
+  ArchiveCluster cluster;
+  const TakeId take_id = cluster.record_take();
+  cluster.start_coordinators();
+  ASSERT_TRUE(cluster.wait_until_moved({take_id}));
+  // That release has written no copy record.
+  ASSERT_EQ(erase_objects(cluster, kCopiesPrefix), 1);
+  erase_objects(cluster, kTakesPrefix);
+  const uint64_t damaged_count = cluster.verify_bucket()->damaged_take_count;
+  EXPECT_KNOWN_ISSUE("WRONG-352", EXPECT_EQ(damaged_count, 1));
+}
+
+TEST(ArchiveDamage, AnErasureFromAnExpiredTakeReachesACopyThatWasMadeWithoutAStop) {
+  ArchiveCluster cluster;
+  const TakeId take_id = cluster.record_take();
+  cluster.start_coordinators();
+  ASSERT_TRUE(cluster.wait_until_moved({take_id}));
+  cluster.advance_store_clocks(9 * 24h);
+  cluster.run_for(130s);
+  ASSERT_THAT(cluster.list_stored_takes(), testing::IsEmpty());
+  const auto copy = cluster.bucket.objects;
+  ASSERT_TRUE(cluster.wait_for(cluster.get_client().erase_user("user-2")));
+  cluster.bucket.objects = copy;
+  cluster.start_coordinators({.is_durable = true, .location = "copy"});
+  cluster.run_for(10s);
+  const auto stem = cluster.wait_for(cluster.get_client().read_stem(take_id, 2, {}));
+  EXPECT_KNOWN_ISSUE("SEC-353", EXPECT_FALSE(stem));
 }
 
 TEST(ArchiveDamage, AMovedTakeThatTheBucketHasLostCanBeDeleted) {
