@@ -2,6 +2,7 @@
 
 #include "base/log.h"
 #include "store/client/concurrency.h"
+#include "store/client/retention.h"
 
 namespace cuckoo::archive {
 namespace {
@@ -252,13 +253,12 @@ Future<int64_t> Archiver::find_retention_cutoff() {
     calls.push_back(catalog_.get_environment().transport.call<pb::ListArchiveQueueResponse>(
         store.address(), request, store::kStoreCallTimeout));
   }
-  std::vector<int64_t> cutoffs(2);
+  std::vector<int64_t> cutoffs;
   for (auto& call : calls) {
     const auto response = co_await call;
-    if (response) cutoffs.push_back(response->retention_cutoff_unix_ms());
+    cutoffs.push_back(response ? response->retention_cutoff_unix_ms() : 0);
   }
-  std::ranges::sort(cutoffs, std::greater());
-  co_return cutoffs[1];
+  co_return store::find_agreed_cutoff(*map, cutoffs);
 }
 
 Future<Status> Archiver::delete_expired_takes() {

@@ -412,6 +412,14 @@ TEST(Removal, OneStoreWithAWrongClockOrRetentionDeletesNothing) {
   EXPECT_TRUE(cluster.verify_take(take_id));
 }
 
+TEST(Removal, OneMachinesWrongClockDeletesNothingThroughItsTwoStores) {
+  StoreCluster cluster(6, 1, {.retention = 1h}, /*stores_per_rack=*/2);
+  const std::vector<TakeId> take_ids = cluster.record_takes(3);
+  for (const size_t index : {0, 1}) cluster.stores[index].node->process.jump_wall_clock(48h);
+  cluster.run_for(13min);
+  for (const TakeId take_id : take_ids) EXPECT_TRUE(cluster.verify_take(take_id));
+}
+
 TEST(Removal, WrongClockOfTheMixerAndTheSealingStoreDoesNotShortenTheRetention) {
   StoreCluster cluster(3, 1, {.retention = 100s});
   const TakeId take_id = cluster.draw_take_id();

@@ -243,8 +243,7 @@ Detached delete_expired_takes(Replica& replica, ChangeFeed& change_feed,
   while (replica.options.retention != 0s) {
     co_await replica.environment.scheduler.sleep_for(interval);
     const int64_t cutoff_unix_ms =
-        std::min(change_feed.get_retention_cutoff_unix_ms(),
-                 synchronizer.get_peers().get_retention_cutoff_unix_ms());
+        synchronizer.get_peers().find_retention_cutoff(change_feed.get_retention_cutoff_unix_ms());
     const auto group_indexes = to_group_indexes(replica.get_current_groups());
     for (int next_index = 0; next_index < group_indexes.size();) {
       std::vector<TakeId> take_ids;

@@ -1,5 +1,7 @@
 #include "store/replica/sync_peers.h"
 
+#include "store/client/retention.h"
+
 namespace cuckoo::store {
 
 const SyncPeer* SyncPeers::find_peer(const std::string& node_id) const {
@@ -23,12 +25,17 @@ std::pair<uint64_t, uint64_t> SyncPeers::get_process_numbers(const std::string& 
   return {processes.get_number(replica_.node_id), processes.get_number(node_id)};
 }
 
-int64_t SyncPeers::get_retention_cutoff_unix_ms() const {
-  int64_t cutoff_unix_ms = 0;
-  for (const auto& [node_id, peer] : peers_) {
-    cutoff_unix_ms = std::max(cutoff_unix_ms, peer.last_poll.retention_cutoff_unix_ms());
+int64_t SyncPeers::find_retention_cutoff(int64_t own_cutoff_unix_ms) const {
+  if (!replica_.is_loaded()) return 0;
+  const MapPointer map = replica_.placement.get_map();
+  std::vector<int64_t> cutoffs_unix_ms;
+  for (const pb::PlacedStore& store : map->stores()) {
+    int64_t cutoff_unix_ms = store.node_id() == replica_.node_id ? own_cutoff_unix_ms : 0;
+    if (const SyncPeer* peer = find_peer(store.node_id()))
+      cutoff_unix_ms = peer->last_poll.retention_cutoff_unix_ms();
+    cutoffs_unix_ms.push_back(cutoff_unix_ms);
   }
-  return cutoff_unix_ms;
+  return std::min(own_cutoff_unix_ms, find_agreed_cutoff(*map, cutoffs_unix_ms));
 }
 
 bool SyncPeers::is_disconnected_from_etcd(const std::string& node_id) const {

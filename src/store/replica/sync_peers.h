@@ -52,8 +52,8 @@ class SyncPeers {
   [[nodiscard]] Time get_last_removal_time() const { return last_removal_time_; }
   /// The newest numbers of this store and of store `node_id`.
   [[nodiscard]] std::pair<uint64_t, uint64_t> get_process_numbers(const std::string& node_id) const;
-  /// The latest retention cutoff that a peer reports, or 0.
-  [[nodiscard]] int64_t get_retention_cutoff_unix_ms() const;
+  /// The latest retention cutoff, up to this store's own, that the stores agree on, or 0.
+  [[nodiscard]] int64_t find_retention_cutoff(int64_t own_cutoff_unix_ms) const;
   /// According to the peer's last answer to a poll.
   [[nodiscard]] bool is_disconnected_from_etcd(const std::string& node_id) const;
   /// When the last poll that `store` answered at its address was sent.
