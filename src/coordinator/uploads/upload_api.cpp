@@ -9,6 +9,7 @@
 #include "protocol/capture_proof.h"
 #include "protocol/take_timeline.h"
 #include "store/client/erasure_record.h"
+#include "store/client/take_catalog.h"
 
 namespace cuckoo::coordinator {
 namespace {
@@ -244,8 +245,13 @@ Future<Result<UploadPlan>> UploadApi::plan_for_take(api::Take take, const pb::Up
         co_return make_erased_user_error(take_id);
       context.is_recovered = manifest->is_recovered();
     }
-    if (const auto proof = protocol::verify_capture_proof(authenticator_.get_secrets(), take_id,
-                                                          upload.capture_proof()))
+    const auto proof = protocol::verify_capture_proof(authenticator_.get_secrets(), take_id,
+                                                      upload.capture_proof());
+    // A cluster that was restored from the bucket cannot order its erasures against the lost one's
+    // takes.
+    if (proof && (!proof->has_origin() ||
+                  proof->origin().cluster_id() ==
+                      store_.get_catalog().get_environment().etcd_guard.get_cluster_id()))
       proven_capture = apply_capture_proof(*proof, claims, take);
   }
   if (proven_capture) {

@@ -60,10 +60,10 @@ Status ReloadingTlsContext::load_identity(std::string_view pem) {
 
 Result<std::string> read_tls_identity(const TlsFiles& files) {
   constexpr size_t kMaxFileBytes = kMaxTlsIdentityBytes / 2 - 1;
-  const Result<std::string> chain = read_file(files.certificate_file, kMaxFileBytes);
+  Result<std::string> chain = read_file(files.certificate_file, kMaxFileBytes);
   if (!chain) return chain;
   // One file that holds both must not list its chain twice.
-  const Result<std::string> key = files.key_file == files.certificate_file
+  Result<std::string> key = files.key_file == files.certificate_file
                                       ? std::string()
                                       : read_file(files.key_file, kMaxFileBytes);
   if (!key) return key;
