@@ -804,6 +804,22 @@ TEST_F(OutageTest, AppThatIsKilledWhileOfflineLosesNothing) {
   EXPECT_THAT(device_storage.files, testing::IsEmpty());
 }
 
+TEST_F(OutageTest, FirstRevisionShouldWaitForTheSpoolOfARelaunchedSinger) {
+  Phone& killed = add_phone("cy", 1h, &device_storage);
+  world.run_for(2s);
+  sing_for(2s);
+  killed.go_offline();
+  world.run_for(55s);
+  killed.node.process.kill();
+  killed.go_online();
+  apply_command(pb::COMMAND_STOP);
+  world.run_for(3s);
+  add_phone("cy", 1h, &device_storage);
+  expect_whole_stem(read_finished_take(), killed, 55s);
+  const api::Take first_revision = *world.wait_for(backend.get_take(take_id, 1));
+  EXPECT_KNOWN_ISSUE("MISS-304", EXPECT_TRUE(get_participant(first_revision, "cy").is_complete()));
+}
+
 TEST_F(OutageTest, AppThatIsKilledWithAFullDiskLeavesItsStemIncomplete) {
   for (const bool is_full_before_take : {false, true}) {
     SCOPED_TRACE(is_full_before_take);

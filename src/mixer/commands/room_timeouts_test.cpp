@@ -2,6 +2,7 @@
 
 #include "mixer/commands/former_clock.h"
 #include "mixer/commands/test_record.h"
+#include "tests/known_issue.h"
 
 namespace cuckoo::mixer {
 namespace {
@@ -37,6 +38,11 @@ TEST_F(UnsettledSingerTest, DelaysTheSealOnlyWhileItMayHaveABacklogOfThatTake) {
   seat.saving_take_number.reset();
   seat.is_congested = true;
   EXPECT_EQ(measure_seal_delay_s(), 901);
+}
+
+TEST_F(UnsettledSingerTest, ClaimOfCongestionWithoutProgressShouldNotDelayTheSeal) {
+  seat.is_congested = true;
+  EXPECT_KNOWN_ISSUE("HANG-289", EXPECT_LE(measure_seal_delay_s(), 30));
 }
 
 TEST_F(UnsettledSingerTest, StoreOutageExtendsTheGracePeriodInFullOnlyForAConnectedSinger) {
