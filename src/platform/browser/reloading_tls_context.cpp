@@ -64,8 +64,8 @@ Result<std::string> read_tls_identity(const TlsFiles& files) {
   if (!chain) return chain;
   // One file that holds both must not list its chain twice.
   Result<std::string> key = files.key_file == files.certificate_file
-                                      ? std::string()
-                                      : read_file(files.key_file, kMaxFileBytes);
+                                ? std::string()
+                                : read_file(files.key_file, kMaxFileBytes);
   if (!key) return key;
   std::string pem = *chain + "\n" + *key;
   if (const Result<TlsContext> context = parse_tls_identity(pem); !context) return context.error();
