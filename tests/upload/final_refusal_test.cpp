@@ -135,6 +135,23 @@ TEST_F(FinalRefusalTest, ProofFromBeforeAMuteSavesNoMutedFrame) {
   EXPECT_EQ(read_stem("ana").size(), end_index);
 }
 
+TEST_F(FinalRefusalTest, RetriesOfUndecidedFramesDoNotPreventTheSeal) {
+  world.run_for(2s);
+  const uint32_t end_index =
+      get_frame_index(apply_command(pb::COMMAND_SET_MUTED, "ana", true).tick()) + kSkewFrames;
+  const UploadingMember resumed = send_join(ana, true);
+  world.run_for(2s);
+  std::vector<load::NodeRef> mixers = load::list_nodes({});
+  std::erase_if(mixers, [](const auto& node) { return node.role != load::Role::kMixer; });
+  ASSERT_TRUE(cluster.apply_fault({}, mixers));
+  simulation.etcd.lose_all_data();
+  cluster.recover_cluster();
+  for (int count = 0; count < 30; ++count, world.run_for(4s))
+    EXPECT_NE(send_upload(resumed, make_upload(0, 200)), "");
+  ASSERT_TRUE(world.wait_for(backend.get_take(take_id)));
+  EXPECT_EQ(read_stem("ana").size(), end_index);
+}
+
 TEST_F(FinalRefusalTest, ProofRestoresNoUserWhoWasErasedWhileNoStoreKnewTheTake) {
   const pb::UploadRequest upload = start_unheard_take();
   const UploadingMember resumed = send_join(ana, true);

@@ -210,9 +210,11 @@ Future<Result<UploadPlan>> UploadApi::make_plan(const pb::UploadClaims& claims,
     if (!is_undescribed) co_return take.error();
     Result<UploadPlan> plan =
         co_await plan_for_take(make_undescribed_take(take_id), claims, upload);
-    // The stores may have more of the description, which their seal will show.
-    if (plan ? plan->response.refused_ranges().empty()
-             : plan.has_error(ErrorCode::kPermissionDenied))
+    if (plan.has_error(ErrorCode::kPermissionDenied)) co_return std::move(plan);
+    // The stores may have more of the description, which their seal will show. They seal only an
+    // idle take, so a request that the client will repeat writes only to a take that they lack.
+    if (plan && plan->response.refused_ranges().empty() &&
+        (!plan->has_undecided_frames || take.has_error(ErrorCode::kNotFound)))
       co_return std::move(plan);
     co_return take.error();
   }
