@@ -4,6 +4,8 @@
 
 **Cause.** Only the client stopped.
 
-**Fix.** A mixer mixes no voice from the announced stop of a closed room on, or from 300 ms after the close if nothing was playing.
+**Fix.** A mixer mixes no voice from one second after it has announced the close.
+
+**Wrong guess.** The first version counted 300 ms from the event's tick. After a slow commit that was before the announcement, and nine regression seeds failed `mix_complete`.
 
 **Test.** `ClosedRoomTest.MemberWhoTalksOnAfterTheCloseIsNotHeard`.

@@ -2,7 +2,6 @@
 
 #include <boost/container/small_vector.hpp>
 #include <cmath>
-#include "protocol/capture.h"
 #include "protocol/capture_proof.h"
 
 #include "protocol/room_state.h"
@@ -24,16 +23,8 @@ std::vector<protocol::CapturePermit> list_permits(const pb::RoomRecord& record,
   return permits;
 }
 
-/// A song plays on until its announced stop, and talk until the members can have heard of the
-/// close.
-Tick get_closed_tick(const pb::RoomRecord& record) {
-  Tick tick = record.state().segments().rbegin()->start_tick();
-  for (const pb::RoomEvent& event : record.recent_events()) {
-    if (event.command().kind() == pb::COMMAND_CLOSE)
-      tick = std::max(tick, event.tick() + protocol::kCaptureSkewTicks);
-  }
-  return tick;
-}
+/// For the members to hear of a close. A song also plays on until its announced stop.
+constexpr Tick kCloseNoticeTicks = 1s / kFrameDuration;
 
 }  // namespace
 
@@ -50,7 +41,7 @@ RoomHandle::RoomHandle(const MixerContext& context, ThreadHandle& thread,
   thread_.post_task([room = room_](MixThread& thread, Time) { thread.add_room(*room); });
 }
 
-void RoomHandle::publish_record(const pb::RoomRecord& record) {
+void RoomHandle::publish_record(const pb::RoomRecord& record, Tick current_tick) {
   const pb::RoomState& state = record.state();
   const auto is_new_erasure = [this](const pb::RoomEvent& event) {
     return event.has_erasure() && event.sequence() > announcements_.get_last_sequence();
@@ -69,7 +60,11 @@ void RoomHandle::publish_record(const pb::RoomRecord& record) {
   view->sequence = state.sequence();
   view->epoch = state.placement().epoch();
   view->codec_profile = state.settings().codec_profile();
-  if (state.is_closed()) view->closed_tick = get_closed_tick(record);
+  if (state.is_closed()) {
+    closed_tick_ = std::min(closed_tick_, std::max(current_tick + kCloseNoticeTicks,
+                                                   state.segments().rbegin()->start_tick()));
+  }
+  view->closed_tick = closed_tick_;
   view->announcements = announcements_;
   view->timeline = protocol::make_timeline(state);
   for (const pb::Member& member : state.members()) {

@@ -38,13 +38,14 @@ TEST(ClosedRoomTest, MemberWhoTalksOnAfterTheCloseIsNotHeard) {
   vanished.node.process.kill();
   ASSERT_TRUE(cluster.apply_command(kRoom, make_command(pb::COMMAND_STOP)));
   cluster.run_for(2s);
+  // The talker hears of the close neither from a mixer nor by a rejoin.
   talker.loses_media_downlink = true;
+  cluster.join_caller = &vanished.node;
   const auto close = cluster.apply_command(kRoom, make_command(pb::COMMAND_CLOSE));
   ASSERT_TRUE(close);
-  cluster.run_for(500ms);
-  ASSERT_FALSE(talker.session->get_room_state().is_closed());
   cluster.run_for(5s);
-  EXPECT_EQ(listener.heard_stamps.rbegin()->first, close->tick() + 14);
+  ASSERT_FALSE(talker.session->get_room_state().is_closed());
+  EXPECT_NEAR(listener.heard_stamps.rbegin()->first, close->tick() + 50, 2);
 }
 
 }  // namespace

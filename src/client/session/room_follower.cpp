@@ -71,9 +71,13 @@ void RoomFollower::apply_announcements(ByteSpan bytes) {
   while (true) {
     const ByteSpan announcement = protocol::read_announcement(bytes, event);
     if (announcement.empty()) break;
-    if (event.sequence() == state_.sequence() + 1)
-      announcements_.append(event.sequence(), announcement);
+    if (event.sequence() != state_.sequence() + 1) continue;
+    announcements_.append(event.sequence(), announcement);
+    // The proof is no part of the event: each mixer makes its own, and a grant's event has none.
+    const std::string capture_proof = event.capture_proof();
+    event.clear_capture_proof();
     apply_event(event);
+    listeners_.recorder.store_capture_proof(capture_proof, member_.user_id());
   }
   // Only now, because one event can drop a mixer that the next lists again.
   if (state_.sequence() != previous_sequence)
@@ -100,7 +104,6 @@ void RoomFollower::apply_event(const pb::RoomEvent& event) {
   }
   listeners_.capture_gate.record_song_end(state_);
   listeners_.recorder.follow_state(state_, member_.id());
-  listeners_.recorder.store_capture_proof(event.capture_proof(), member_.user_id());
   listeners_.observer.on_room_event(event, state_);
   if (event.has_segment()) report_lateness(event);
 }
