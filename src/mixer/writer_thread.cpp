@@ -62,11 +62,14 @@ void WriterThread::forget_take(TakeId take_id) {
   queue_task([this, take_id] { writer_->forget_take(take_id); });
 }
 
-store::WriterStatus WriterThread::get_status(Time now) const {
+store::WriterStatus WriterThread::get_status() const {
   const std::lock_guard lock(mutex_);
-  store::WriterStatus status = status_;
-  status.is_behind |= now - status_time_ > kMaxStatusAge;
-  return status;
+  return status_;
+}
+
+store::GroupSet WriterThread::get_blocked_groups(Time now) const {
+  const std::lock_guard lock(mutex_);
+  return now - status_time_ > kMaxStatusAge ? ~store::GroupSet() : blocked_groups_;
 }
 
 void WriterThread::queue_task(Task task) {
@@ -114,12 +117,24 @@ Detached WriterThread::send_periodically() {
     collect_frames();
     push_receipts({});
     writer_->send_chunks();
-    if (send_count % kSendsPerStatus != 0) continue;
-    const store::WriterStatus status = writer_->get_status();
-    const std::lock_guard lock(mutex_);
-    status_ = status;
-    status_time_ = scheduler.now();
+    publish_status(send_count % kSendsPerStatus == 0);
   }
+}
+
+void WriterThread::publish_status(bool is_complete) {
+  const store::GroupSet blocked_groups = writer_->get_blocked_groups();
+  std::optional<store::WriterStatus> status;
+  if (is_complete) status = writer_->get_status();
+  // A room without frames must learn of a recovery as early as the room's other mixers do.
+  if (is_complete && blocked_groups.any()) {
+    for (const auto& [room_id, user_ids] : user_ids_) {
+      if (blocked_groups[store::get_group_index(room_id)]) writer_->request_probes(room_id);
+    }
+  }
+  const std::lock_guard lock(mutex_);
+  if (status) status_ = *status;
+  blocked_groups_ = blocked_groups;
+  status_time_ = options_.environment.scheduler.now();
 }
 
 void WriterThread::collect_frames() {
@@ -182,10 +197,22 @@ void WriterThreadSet::forget_take(TakeId take_id) {
 }
 
 store::WriterStatus WriterThreadSet::get_status() const {
-  const Time now = scheduler_.now();
   store::WriterStatus status;
-  for (const WriterThread* writer : writers_) status += writer->get_status(now);
+  for (const WriterThread* writer : writers_) status += writer->get_status();
   return status;
+}
+
+bool WriterThreadSet::is_room_blocked(RoomId room_id) const {
+  const WriterThread* writer = find_writer_(room_id);
+  return writer != nullptr &&
+         writer->get_blocked_groups(scheduler_.now())[store::get_group_index(room_id)];
+}
+
+store::GroupSet WriterThreadSet::get_blocked_groups() const {
+  store::GroupSet groups;
+  for (const WriterThread* writer : writers_)
+    groups |= writer->get_blocked_groups(scheduler_.now());
+  return groups;
 }
 
 }  // namespace cuckoo::mixer

@@ -39,8 +39,10 @@ class WriterThread final : private store::CaptureAuthority {
   void release_room(RoomId room_id);
   Future<store::BlobKeys> list_saved_chunks(TakeId take_id);
   void forget_take(TakeId take_id);
-  /// Up to 250 ms old. A thread that has not run for seconds counts as behind.
-  [[nodiscard]] store::WriterStatus get_status(Time now) const;
+  /// Up to 250 ms old.
+  [[nodiscard]] store::WriterStatus get_status() const;
+  /// Up to 50 ms old. All groups are blocked for a thread that has not run for seconds.
+  [[nodiscard]] store::GroupSet get_blocked_groups(Time now) const;
 
  private:
   using Task = std::function<void()>;
@@ -54,6 +56,7 @@ class WriterThread final : private store::CaptureAuthority {
   Future<std::optional<Permits>> resolve_fence(Query query) override;
   void report_dropped_frames(RoomId room_id) override;
   Detached send_periodically();
+  void publish_status(bool is_complete);
   void run_tasks();
   void collect_frames();
   void save_declaration(const FrameToSave& frame);
@@ -71,6 +74,7 @@ class WriterThread final : private store::CaptureAuthority {
   // Guarded by `mutex_`.
   std::vector<Task> tasks_;
   store::WriterStatus status_;
+  store::GroupSet blocked_groups_;
   Time status_time_;
 
   // Of the writer thread.
@@ -97,6 +101,8 @@ class WriterThreadSet final : public store::FrameWriterSet {
   Future<store::BlobKeys> list_saved_chunks(TakeId take_id) override;
   void forget_take(TakeId take_id) override;
   [[nodiscard]] store::WriterStatus get_status() const override;
+  [[nodiscard]] bool is_room_blocked(RoomId room_id) const override;
+  [[nodiscard]] store::GroupSet get_blocked_groups() const override;
 
  private:
   Scheduler& scheduler_;

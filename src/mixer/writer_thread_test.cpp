@@ -112,7 +112,7 @@ class ThreadedWriterThreadTest : public testing::Test {
       is_done = true;
     });
     wait_until([&] {
-      std::ignore = writer.get_status(loop.now());
+      std::ignore = writer.get_status();
       return is_done.load();
     });
     mix_thread.join();
@@ -168,7 +168,7 @@ TEST_F(ThreadedWriterThreadTest, AcknowledgesEachFrameOnceAfterTwoStoresHaveIt) 
   EXPECT_EQ(user_hashes.at(3), store::hash_user_id("3"));
   EXPECT_EQ(loop.run_until_ready(writer.list_saved_chunks({kRoomId, kTakeNumber})),
             store::BlobKeys(stored_keys.begin(), stored_keys.end()));
-  wait_until([&] { return writer.get_status(loop.now()).saved_frame_count == 1800; });
+  wait_until([&] { return writer.get_status().saved_frame_count == 1800; });
 }
 
 TEST_F(ThreadedWriterThreadTest, KeepsTheFramesThatFollowARelease) {

@@ -101,7 +101,9 @@ MixerHost::MixerHost(MixerCluster& cluster, const std::string& node_id, uint32_t
                      const std::string& rack)
     : cluster(cluster),
       node(cluster.simulation, node_id),
-      socket(cluster.simulation.network, node.process),
+      mix_process(cluster.separates_mix_threads ? cluster.simulation.world.create_process(node_id)
+                                                : node.process),
+      socket(cluster.simulation.network, mix_process),
       directory(node.get_environment(), make_node_record(node_id, pb::NODE_ROLE_MIXER, rack)) {
   mixer::MixerOptions options{
       .cluster_secret = {1},
@@ -128,6 +130,7 @@ MixerHost::MixerHost(MixerCluster& cluster, const std::string& node_id, uint32_t
                                                callbacks.handle_saved_frames);
     };
   }
+  if (cluster.edit_options) cluster.edit_options(*this, options);
   mixer = mixer::create_mixer(node.get_environment(), directory, options);
   socket.set_handler([this](const SocketAddress& source, ByteSpan datagram) {
     const size_t count_before = get_allocation_count();
@@ -149,7 +152,8 @@ void MixerHost::poll_loop() {
   const size_t count_before = get_allocation_count();
   const Time next_poll = mixer->get_mix_loop(0).poll(node.process.now());
   cluster.mix_thread_allocation_count += get_allocation_count() - count_before;
-  node.process.schedule_at(next_poll, [this] { poll_loop(); });
+  mix_process.schedule_at(mix_process.now() + (next_poll - node.process.now()),
+                          [this] { poll_loop(); });
 }
 
 TestSinger::TestSinger(MixerCluster& cluster, pb::TicketClaims claims, std::string host)

@@ -23,6 +23,8 @@ struct MixerHost final : DatagramSender {
 
   MixerCluster& cluster;
   simulator::Node node;
+  /// Runs the mix loop, with the clock of `node`. See MixerCluster::separates_mix_threads.
+  simulator::Process& mix_process;
   simulator::Socket socket;
   cluster::NodeDirectory directory;
   uint64_t tunnel_datagram_count = 0;
@@ -119,6 +121,9 @@ class MixerCluster {
 
   /// For the mixers that start from now on.
   pb::MixerLoss failover_reserve = pb::MIXER_LOSS_RACK;
+  /// The mix loop gets a process of its own, so that pausing `node` stalls only the control thread.
+  bool separates_mix_threads = false;
+  std::function<void(MixerHost&, mixer::MixerOptions&)> edit_options;
 
   [[nodiscard]] bool has_stores() const { return own_simulation_ == nullptr; }
   simulator::Node& get_backend() { return backend_; }

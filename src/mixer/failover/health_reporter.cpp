@@ -12,7 +12,7 @@ constexpr Duration kIsolationReportDelay = 550ms;
 RoomHealth::Observation HealthReporter::observe_dependencies(Duration lateness) {
   const RoomHealth::Observation observation{
       kMaintenanceInterval, lateness, is_etcd_reachable(),
-      context_.take_writer.is_writable(room_.get_state().room_id()),
+      context_.take_writer.can_save_frames(room_.get_state().room_id()),
       context_.directory.is_renewal_overdue()};
   health_.record_observation(observation);
   if (observation.is_etcd_reachable && observation.is_renewal_overdue && !room_.get_log().is_idle())
@@ -47,7 +47,8 @@ Detached HealthReporter::report_etcd_loss() {
   if (room_.is_removed() || room_.get_log().is_idle() || is_etcd_reachable()) co_return;
   // The interval is minimal, because the next round accounts for this time.
   health_.record_observation({1ns, scheduler.now() - due_time, false,
-                              context_.take_writer.is_writable(room_.get_state().room_id()), true});
+                              context_.take_writer.can_save_frames(room_.get_state().room_id()),
+                              true});
   co_await room_.refresh_snapshot();
 }
 

@@ -63,7 +63,7 @@ Detached QuietRooms::check_batch(ThreadHandle& thread, Time due_time) {
     entry.is_quiet = is_healthy && entry.skipped_time < max_skipped_time;
     auto is_writable = writable_groups[store::get_group_index(entry.room_id)];
     if (entry.is_quiet && !is_writable)
-      entry.is_quiet = is_writable = context_.take_writer.is_writable(entry.room_id);
+      entry.is_quiet = is_writable = context_.take_writer.can_save_frames(entry.room_id);
   }
   start_rounds(entries, lateness);
   if (entries.empty()) co_return;

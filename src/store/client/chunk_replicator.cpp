@@ -19,6 +19,10 @@ constexpr size_t kBacklogBaseBytes = 256 << 10;
 constexpr size_t kBacklogDivisor = 200;
 constexpr Duration kMaxLiveChunkAge = 500ms;
 constexpr Duration kBacklogRefusalAge = 2s;
+/// Exceeds a jumbo frame.
+constexpr size_t kProbePaddingBytes = 9 << 10;
+/// Reserved in pb::AppendRequest, so that a store skips it.
+constexpr uint8_t kPaddingFieldNumber = 14;
 
 /// Appends the tag and the size that precede the bytes of a protobuf field.
 void append_field_start(std::string& output, uint8_t field_number, size_t size) {
@@ -136,9 +140,24 @@ void ChunkReplicator::send_batches() {
   const Time now = environment_.scheduler.now();
   retry_backlog(now);
   for (const auto& link : links_) {
-    if (link->store->take_probe_turn(now, links_.size())) send_batch(link, {});
+    if (link->store->take_probe_turn(now, links_.size())) send_probe(link, now);
   }
   flush_batches();
+}
+
+// A path that has stalled may still carry small packets, as with an MTU black hole. So only a probe
+// that follows chunks or padding on the connection shows that it has recovered.
+void ChunkReplicator::send_probe(const std::shared_ptr<StoreLink>& link, Time now) {
+  Batch probe;
+  if (link->store->is_path_stalled(now) && link->window_bytes == link->next_batch.byte_count) {
+    std::string padding;
+    append_field_start(padding, kPaddingFieldNumber, kProbePaddingBytes);
+    padding.append(kProbePaddingBytes, '\0');
+    probe.byte_count = padding.size();
+    probe.parts.push_back(std::make_shared<std::string>(std::move(padding)));
+    link->window_bytes += probe.byte_count;
+  }
+  send_batch(link, std::move(probe));
 }
 
 void ChunkReplicator::flush_batches() {
@@ -171,6 +190,8 @@ Detached ChunkReplicator::send_batch(std::shared_ptr<StoreLink> link, Batch batc
   const bool is_answered = reply && latency <= kAppendTimeout && response.ParseFromString(*reply) &&
                            response.outcomes_size() == std::ssize(chunks);
   link->store->is_full = reply.has_error(ErrorCode::kNoCapacity);
+  if (is_answered || link->store->is_full)
+    link->store->record_round_trip(environment_.scheduler.now(), latency);
   if (is_answered) {
     record_response(*link->store, response);
   } else if (!reply && !reply.has_error(ErrorCode::kUnknownOutcome)) {
@@ -204,7 +225,7 @@ void ChunkReplicator::report_saved_chunks(const std::vector<ChunkPointer>& chunk
 
 void ChunkReplicator::record_response(StoreHealth& store, const pb::AppendResponse& response) {
   const Time now = environment_.scheduler.now();
-  store.record_response(now, response);
+  store.record_response(response);
   if (response.map_version() > get_map()->version() && now >= next_map_fetch_time_) {
     next_map_fetch_time_ = now + StoreHealth::kProbeInterval;
     callbacks_.fetch_map(store.address);

@@ -105,6 +105,7 @@ class ChunkReplicator {
 
   bool try_start_attempt(const ChunkPointer& chunk, Time now);
   void retry_backlog(Time now);
+  void send_probe(const std::shared_ptr<StoreLink>& link, Time now);
   Detached send_batch(std::shared_ptr<StoreLink> link, Batch batch);
   void record_response(StoreHealth& store, const pb::AppendResponse& response);
   /// Returns true if `outcome` saves the chunk.

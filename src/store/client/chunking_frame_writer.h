@@ -27,6 +27,12 @@ class ChunkingFrameWriter final : public FrameWriter {
   }
   void forget_take(TakeId take_id) override;
   [[nodiscard]] WriterStatus get_status() const override;
+  [[nodiscard]] GroupSet get_blocked_groups() const override {
+    return replicator_.get_health().get_blocked_groups();
+  }
+  void request_probes(RoomId room_id) override {
+    std::ignore = replicator_.get_health().is_writable(room_id);
+  }
 
   ChunkReplicator& get_replicator() { return replicator_; }
 

@@ -111,6 +111,10 @@ class FrameWriter : public FrameSink {
   [[nodiscard]] virtual BlobKeys list_saved_chunks(TakeId take_id) const = 0;
   virtual void forget_take(TakeId take_id) = 0;
   [[nodiscard]] virtual WriterStatus get_status() const = 0;
+  /// The placement groups in which this writer's own connections reach no write quorum in time.
+  [[nodiscard]] virtual GroupSet get_blocked_groups() const { return {}; }
+  /// Has the room's replicas probed at the full rate for a few seconds.
+  virtual void request_probes(RoomId /*room_id*/) {}
 };
 
 /// The writer must live as long as the environment's event loop runs.

@@ -5,8 +5,6 @@
 namespace cuckoo::store {
 namespace {
 
-/// A store that has answered nothing this long after a probe is sent probes only.
-constexpr Duration kProbeTimeout = 750ms;
 /// How long after is_writable() a room's replicas count as needed.
 constexpr Duration kNeededDuration = 5s;
 /// New rooms are refused once over this fraction of the usable groups is slow, or low on space.
@@ -18,8 +16,8 @@ constexpr size_t kRefusalGroupDivisor = 10;
 // their number. So a store that catches up does not get more probes in a larger cluster either.
 bool StoreHealth::take_probe_turn(Time now, size_t store_count) {
   constexpr int kUnhealthyProbesPerSend = 4;
-  const bool is_healthy = now < accepting_until && !is_slow && !is_low_on_space &&
-                          uncounted_groups.none() && waiting_groups.none();
+  const bool is_healthy = now < accepting_until && !is_path_stalled(now) && !is_slow &&
+                          !is_low_on_space && uncounted_groups.none() && waiting_groups.none();
   const Duration shared_interval = Duration(FrameWriter::kSendInterval) *
                                    static_cast<int64_t>(store_count) /
                                    (is_healthy ? 1 : kUnhealthyProbesPerSend);
@@ -29,12 +27,18 @@ bool StoreHealth::take_probe_turn(Time now, size_t store_count) {
   // A probe does not wait for the disk, so it tells a slow store from a silent one.
   contact_time = now;
   accepting_until = std::min(accepting_until, now + kProbeTimeout);
+  path_deadline = std::min(path_deadline, now + kProbeTimeout);
   return true;
 }
 
-void StoreHealth::record_response(Time now, const pb::AppendResponse& response) {
-  accepting_until = Time::max();
+void StoreHealth::record_round_trip(Time now, Duration latency) {
+  if (latency > kProbeTimeout) return;
+  path_deadline = Time::max();
   contact_time = now;
+}
+
+void StoreHealth::record_response(const pb::AppendResponse& response) {
+  accepting_until = Time::max();
   registration_token = response.registration_token();
   is_slow = response.is_slow();
   is_low_on_space = response.is_low_on_space();
@@ -93,6 +97,28 @@ bool StoreHealthTable::is_writable(RoomId room_id) const {
     stores_[index]->needed_until = now + kNeededDuration;
   }
   return has_healthy_quorum(get_group_index(room_id), now);
+}
+
+bool StoreHealthTable::is_group_blocked(uint32_t group_index) const {
+  if (!map_) return true;
+  const Time now = scheduler_.now();
+  const auto is_open = [&](StoreIndex index) {
+    return stores_[index]->is_writable(group_index, now) && !stores_[index]->is_path_stalled(now);
+  };
+  return std::cmp_less(std::ranges::count_if(get_replicas(map_->groups(group_index)), is_open),
+                       kWriteQuorum);
+}
+
+GroupSet StoreHealthTable::get_blocked_groups() const {
+  const auto is_open = [now = scheduler_.now()](const std::shared_ptr<StoreHealth>& store) {
+    return now < store->accepting_until && !store->is_path_stalled(now) &&
+           store->uncounted_groups.none();
+  };
+  GroupSet groups;
+  if (map_ && std::ranges::all_of(stores_, is_open)) return groups;
+  for (uint32_t group_index = 0; group_index < kGroupCount; ++group_index)
+    groups[group_index] = is_group_blocked(group_index);
+  return groups;
 }
 
 GroupSet StoreHealthTable::get_unusable_groups() const {

@@ -8,18 +8,26 @@ namespace cuckoo::store {
 /// What a writer knows of one store from its answers to appends and probes.
 struct StoreHealth {
   static constexpr Duration kProbeInterval = 350ms;
+  /// A store that has answered nothing this long after a probe is sent probes only.
+  static constexpr Duration kProbeTimeout = 750ms;
 
   [[nodiscard]] bool is_writable(uint32_t group_index, Time now) const {
     return now < accepting_until && !uncounted_groups[group_index];
   }
+  /// True if a probe is overdue, and no request has since been answered within kProbeTimeout. A
+  /// probe waits behind the chunks on its connection, but not for the disk.
+  [[nodiscard]] bool is_path_stalled(Time now) const { return now >= path_deadline; }
   /// Returns true if a probe is due, which the caller must send. The map has `store_count` stores.
   bool take_probe_turn(Time now, size_t store_count);
-  void record_response(Time now, const pb::AppendResponse& response);
+  /// For any answer of the store, an error included.
+  void record_round_trip(Time now, Duration latency);
+  void record_response(const pb::AppendResponse& response);
 
   std::string node_id;
   std::string address;
   Time accepting_until = Time::min();
-  /// Of the last probe or answer.
+  Time path_deadline = Time::max();
+  /// Of the last probe, or answer within kProbeTimeout.
   Time contact_time = Time::min();
   /// Until then, the store holds a room of which this mixer is the primary or a standby.
   Time needed_until = Time::min();
@@ -56,6 +64,9 @@ class StoreHealthTable {
   [[nodiscard]] std::vector<std::string> get_full_addresses(RoomId room_id) const;
   /// Also has the room's replicas probed at the full rate for a while.
   [[nodiscard]] bool is_writable(RoomId room_id) const;
+  /// True unless two of the group's replicas are writable over paths that are not stalled.
+  [[nodiscard]] bool is_group_blocked(uint32_t group_index) const;
+  [[nodiscard]] GroupSet get_blocked_groups() const;
   [[nodiscard]] GroupSet get_unusable_groups() const;
   /// Considers the stores' health, and not the backlog.
   [[nodiscard]] std::string get_refusal_reason() const;

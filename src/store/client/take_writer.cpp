@@ -143,11 +143,19 @@ class ChunkingTakeWriter final : public TakeWriter {
   [[nodiscard]] bool is_writable(RoomId room_id) const override {
     return replicator_.get_health().is_writable(room_id);
   }
+  [[nodiscard]] bool can_save_frames(RoomId room_id) const override {
+    // An idle writer probes rarely, so a standby learns from its own probes of a stall at a store.
+    return is_writable(room_id) &&
+           !replicator_.get_health().is_group_blocked(get_group_index(room_id)) &&
+           (other_writers_ == nullptr || !other_writers_->is_room_blocked(room_id));
+  }
   [[nodiscard]] GroupSet get_unusable_groups() const override {
-    return replicator_.get_health().get_unusable_groups();
+    return replicator_.get_health().get_unusable_groups() | get_other_blocked_groups();
   }
   [[nodiscard]] std::string get_refusal_reason() const override {
     std::string reason = replicator_.get_health().get_refusal_reason();
+    if (reason.empty() && get_other_blocked_groups().all())
+      return "a writer thread is not running, or its connections to the stores are stalled";
     if (reason.empty() && add_other_statuses(replicator_.get_status()).is_behind)
       return "the stores are behind with saving frames";
     return reason;
@@ -167,6 +175,10 @@ class ChunkingTakeWriter final : public TakeWriter {
   [[nodiscard]] WriterStatus add_other_statuses(WriterStatus status) const {
     if (other_writers_ != nullptr) status += other_writers_->get_status();
     return status;
+  }
+
+  [[nodiscard]] GroupSet get_other_blocked_groups() const {
+    return other_writers_ != nullptr ? other_writers_->get_blocked_groups() : GroupSet();
   }
 
   void publish_map() {

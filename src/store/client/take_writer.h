@@ -16,6 +16,9 @@ class FrameWriterSet {
   virtual Future<BlobKeys> list_saved_chunks(TakeId take_id) = 0;
   virtual void forget_take(TakeId take_id) = 0;
   [[nodiscard]] virtual WriterStatus get_status() const = 0;
+  [[nodiscard]] virtual bool is_room_blocked(RoomId room_id) const = 0;
+  /// As in FrameWriter, for any of the writers.
+  [[nodiscard]] virtual GroupSet get_blocked_groups() const = 0;
 };
 
 /// The mixer's side of the take store: describes, fences and seals takes, and tracks the stores'
@@ -63,6 +66,10 @@ class TakeWriter : public FrameSink {
   /// writing to them. Turns false within about a second of losing them, provided that it is called
   /// every few seconds.
   [[nodiscard]] virtual bool is_writable(RoomId room_id) const = 0;
+
+  /// Like is_writable(), but also requires that the room's frame writer runs, and that its own
+  /// connections carry chunks in time. Slow disks do not count, because no mixer has faster ones.
+  [[nodiscard]] virtual bool can_save_frames(RoomId room_id) const { return is_writable(room_id); }
 
   /// The placement groups that must get no new room, because they cannot save or seal takes.
   [[nodiscard]] virtual GroupSet get_unusable_groups() const { return {}; }
