@@ -61,7 +61,7 @@ class CoordinatorService final : public Coordinator {
         roster_(environment, directory, index_),
         indexers_(environment, directory, index_, feed_),
         locator_(environment.scheduler, index_, indexers_),
-        monitor_(environment, directory, indexers_),
+        monitor_(environment, directory, index_, indexers_),
         creation_keys_(environment),
         placer_(environment, monitor_, creation_keys_),
         admission_(environment, creation_keys_, placer_),

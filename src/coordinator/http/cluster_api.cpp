@@ -118,7 +118,7 @@ std::string find_refusal_reason(const api::ClusterStatus& status, const MixerMon
     return fmt::format("a write to etcd takes {} ms", *commit_latency / 1ms);
   if (*max_room_seats >= kMaxSeats) {
     return are_free_seats_needed(monitor, kMaxSeats)
-               ? "the free seats are kept for mixers that are above their capacity"
+               ? "the free seats are kept for rooms whose mixers are lost or above their capacity"
                : "";
   }
   if (*max_room_seats < 2) return "the cluster is full";

@@ -101,6 +101,7 @@ void RoomIndex::apply_change(const cluster::WatchEvent& change, bool is_listing)
     log_error("ignoring the malformed room record of etcd revision {}", change.entry.revision);
     return;
   }
+  if (entry != nullptr) seat_count_ -= entry->seat_count;
   if (change.is_deleted) {
     rooms_.erase(*room_id);
     return;
@@ -114,6 +115,8 @@ void RoomIndex::apply_change(const cluster::WatchEvent& change, bool is_listing)
   const pb::RoomState& state = changed_record_.state();
   entry->revision = change.entry.revision;
   entry->position = cluster::get_feed_position(state);
+  entry->seat_count = state.is_closed() ? 0 : protocol::get_seat_price(state.settings());
+  seat_count_ += entry->seat_count;
   entry->primary_id = state.placement().mixers(0).id();
   entry->primary_node_id = state.placement().mixers(0).node_id();
   entry->changed_at = environment_.scheduler.now();

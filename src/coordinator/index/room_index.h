@@ -37,6 +37,8 @@ class RoomIndex {
     std::vector<uint32_t> event_user_hashes;
     cluster::Revision revision = 0;
     cluster::FeedPosition position;
+    /// The room's seat price, or 0 once it has closed.
+    uint32_t seat_count = 0;
     uint32_t primary_id = 0;
     std::string primary_node_id;
     /// When the index learned of `revision`, whose last event was decided at `last_event_tick`.
@@ -56,6 +58,8 @@ class RoomIndex {
 
   [[nodiscard]] bool is_loaded() const { return mirror_ && mirror_->is_loaded(); }
   [[nodiscard]] const std::map<RoomId, Entry>& get_rooms() const { return rooms_; }
+  /// The seats of all open rooms, whether or not a mixer holds them.
+  [[nodiscard]] uint64_t get_seat_count() const { return seat_count_; }
   /// 0 until the index is loaded.
   [[nodiscard]] cluster::Revision get_revision() const {
     return mirror_ ? mirror_->get_revision() : 0;
@@ -73,6 +77,7 @@ class RoomIndex {
   Environment environment_;
   IndexBarrier& barrier_;
   std::map<RoomId, Entry> rooms_;
+  uint64_t seat_count_ = 0;
   /// Reused for their memory.
   pb::RoomRecordOutline outline_;
   pb::RoomRecord changed_record_;

@@ -55,6 +55,20 @@ TEST_F(AdmissionTest, FreeSeatsAreKeptForTheExcessOfOtherMixers) {
   EXPECT_GT(count_reserved_seats(), 240 - kMaxSeats);
 }
 
+TEST_F(AdmissionTest, SeatsOfRoomsThatHaveLostTheirMixersAreKept) {
+  start_mixers({80, 80, 80});
+  const uint32_t lost_seat_count = offer_rooms(200);
+  for (const char* node_id : {"mixer-0", "mixer-1", "mixer-2"}) restart_mixer(node_id);
+  world.run_for(1s);
+  // The sweep places no room within 5 s.
+  uint32_t seat_count = lost_seat_count;
+  for (int round = 0; round < 3; ++round) seat_count += offer_rooms(1);
+  EXPECT_GT(seat_count, lost_seat_count);
+  seat_count += offer_rooms(200);
+  // Each coordinator knows only its own offers.
+  EXPECT_LE(seat_count, 240);
+}
+
 TEST_F(AdmissionTest, UnequalMixersFillInProportion) {
   start_mixers({400, 400, 400, 400, 400, 400, 800, 800, 800, 3200});
   for (int round = 0; round < 40; ++round) offer_rooms(100);

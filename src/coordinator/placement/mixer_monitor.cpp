@@ -29,8 +29,8 @@ void replace_load(MixerMonitor::Mixer& mixer, std::optional<pb::MixerLoad> load,
 }  // namespace
 
 MixerMonitor::MixerMonitor(Environment environment, const cluster::NodeDirectory& directory,
-                           IndexerClient& indexers)
-    : environment_(environment), directory_(directory), indexers_(indexers) {
+                           const RoomIndex& index, IndexerClient& indexers)
+    : environment_(environment), directory_(directory), index_(index), indexers_(indexers) {
   indexers.set_indexer_handler<pb::MixerLoadListRequest, pb::MixerLoadList>(
       [this](const auto&) { return make_ready_future(Result(list_loads())); });
   follow_directory();
@@ -142,6 +142,7 @@ Duration MixerMonitor::get_poll_interval() const {
 
 pb::MixerLoadList MixerMonitor::list_loads() const {
   pb::MixerLoadList list;
+  list.set_recorded_seats(get_recorded_seats());
   for (const auto& [node_id, mixer] : mixers_) {
     if (!mixer->load) continue;
     pb::MixerLoadList::Entry& entry = *list.add_entries();
@@ -160,6 +161,7 @@ Detached MixerMonitor::copy_loads() {
     if (suspended_polls_.empty()) continue;
     const Time request_time = environment_.scheduler.now();
     auto list = co_await indexers_.call_indexer<pb::MixerLoadList>(request, kMinPollInterval);
+    if (list) copied_recorded_seats_ = list->recorded_seats();
     if (!list || !indexers_.is_delegating()) list = pb::MixerLoadList();
     auto due_polls = std::exchange(suspended_polls_, {});
     for (const pb::MixerLoadList::Entry& entry : list->entries()) {

@@ -39,7 +39,7 @@ class MixerMonitor {
   };
 
   MixerMonitor(Environment environment, const cluster::NodeDirectory& directory,
-               IndexerClient& indexers);
+               const RoomIndex& index, IndexerClient& indexers);
 
   /// By node id.
   [[nodiscard]] const std::map<std::string, std::shared_ptr<Mixer>>& get_mixers() const {
@@ -51,6 +51,10 @@ class MixerMonitor {
   void request_poll(const std::string& node_id);
   /// False if the room's primary did not answer its last poll, or no mixer holds the room.
   [[nodiscard]] bool is_reachable(const RoomIndex::Entry& room) const;
+  /// The seats of all open rooms in etcd, those that have lost their mixers included.
+  [[nodiscard]] uint64_t get_recorded_seats() const {
+    return index_.is_loaded() ? index_.get_seat_count() : copied_recorded_seats_;
+  }
 
  private:
   Detached follow_directory();
@@ -65,7 +69,10 @@ class MixerMonitor {
 
   Environment environment_;
   const cluster::NodeDirectory& directory_;
+  const RoomIndex& index_;
   IndexerClient& indexers_;
+  /// From an indexer's last list.
+  uint64_t copied_recorded_seats_ = 0;
   std::map<std::string, std::shared_ptr<Mixer>> mixers_;
   /// By node id, the triggers of the polls that copy_loads() makes unnecessary.
   std::map<std::string, std::shared_ptr<Promise<>>> suspended_polls_;

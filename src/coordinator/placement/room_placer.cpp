@@ -92,14 +92,21 @@ RoomId draw_room_id(const MixerMonitor& monitor, const MixerMonitor::Mixer& owne
 
 bool are_free_seats_needed(const MixerMonitor& monitor, uint32_t seat_count) {
   bool has_excess = false;
-  int64_t free_seats = 0;
+  int64_t capacity = 0;
+  int64_t held_seats = 0;
+  int64_t offered_seats = 0;
   for (const auto& [node_id, mixer] : monitor.get_mixers()) {
     if (!mixer->load) continue;
     has_excess |= mixer->load->reserved_seats() > mixer->load->seat_capacity();
-    free_seats += int64_t{mixer->load->seat_capacity()} - mixer->load->reserved_seats() -
-                  mixer->admitted_seats;
+    capacity += mixer->load->seat_capacity();
+    held_seats += int64_t{mixer->load->reserved_seats()} + mixer->admitted_seats;
+    offered_seats += mixer->offered_seats;
   }
-  return has_excess && free_seats < seat_count;
+  const auto recorded_seats = static_cast<int64_t>(monitor.get_recorded_seats());
+  // Without any capacity, the mixers' own refusals name the cause.
+  const bool has_lost_rooms = capacity > 0 && recorded_seats > held_seats + offered_seats;
+  return (has_excess && capacity - held_seats < seat_count) ||
+         (has_lost_rooms && capacity - recorded_seats - offered_seats < seat_count);
 }
 
 /// The offers of one room. The record's compare-and-swap lets at most one succeed.

@@ -12,8 +12,9 @@ struct RoomTimeEstimate {
   bool has_lost_mixers = false;
 };
 
-/// True if the rooms of mixers that are above their capacity need the cluster's free seats. A mixer
-/// sees only the excess of its peers, which are not in its rack.
+/// True if admitted rooms need the cluster's free seats: those that have lost their mixers, which
+/// no mixer knows of, or those of mixers that are above their capacity, of which a mixer sees only
+/// its peers.
 bool are_free_seats_needed(const MixerMonitor& monitor, uint32_t seat_count);
 
 /// Finds a primary for a room. It offers the room to the less loaded of two random mixers, and to
