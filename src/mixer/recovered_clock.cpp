@@ -13,8 +13,6 @@ namespace {
 
 /// Keeps a wrong clock or a very long outage from overflowing the room's ticks.
 constexpr Duration kMaxClockAdvance = 30 * 24h;
-/// An estimate that no wall clock matches within this time is stale or false, or they are wrong.
-constexpr Duration kMaxRequestDelay = 2s;
 
 /// Returns a room time that has certainly passed.
 RoomTime get_min_room_time(const pb::RoomRecord& record) {
@@ -36,16 +34,14 @@ std::pair<RoomTime, RoomTime> read_wall_clocks(const pb::RoomRecord& record,
   return std::minmax({mixer_time, RoomTime((request.coordinator_unix_ms() - origin_ms) * 1ms)});
 }
 
-/// The estimate lacks its request's delay, which a wall clock that confirms it corrects.
+/// A wall clock may have been stepped, so it confirms the estimate but never moves it.
 std::optional<RoomTime> confirm_member_time(const pb::RecoverRoomRequest& request,
                                             std::pair<RoomTime, RoomTime> wall_times) {
   if (request.room_time_ns() <= 0) return std::nullopt;
   const RoomTime estimate{Duration(request.room_time_ns())};
   const auto get_error = [&](RoomTime time) { return std::chrono::abs(time - estimate); };
   const RoomTime nearest = std::ranges::min(wall_times.first, wall_times.second, {}, get_error);
-  if (get_error(nearest) <= kMaxRequestDelay)
-    return std::clamp(estimate, wall_times.first, wall_times.second);
-  return std::nullopt;
+  return get_error(nearest) <= kMaxRequestDelay ? std::optional(estimate) : std::nullopt;
 }
 
 }  // namespace

@@ -8,6 +8,9 @@
 
 namespace cuckoo::mixer {
 
+/// An estimate that no wall clock matches within this time is stale or false, or they are wrong.
+inline constexpr Duration kMaxRequestDelay = 2s;
+
 struct RecoveredClock {
   RoomTime room_time;
   /// The clock has skipped the rest of a song that members may still be singing.

@@ -59,10 +59,14 @@ TEST(RecoveredClockTest, WallClocksAloneNeverContinueASongNorSetTheClockBack) {
   });
 }
 
-TEST(RecoveredClockTest, StaleOrFalseEstimateIsRefusedAndADelayedOneIsCorrected) {
+TEST(RecoveredClockTest, StaleOrFalseEstimateIsRefused) {
   EXPECT_FALSE(recover_playing_room({}, kTrueAge - 25s));
   EXPECT_FALSE(recover_playing_room({}, kTrueAge + 25s));
-  EXPECT_EQ(recover_playing_room({}, kTrueAge - 1s)->room_time, RoomTime(kTrueAge));
+}
+
+TEST(RecoveredClockTest, StepOfAllWallClocksDoesNotMoveAMembersClock) {
+  for (const Duration step : {-1500ms, -100ms, 100ms, 1500ms})
+    EXPECT_EQ(recover_playing_room({0s, 0s, step, step}, kTrueAge)->room_time, RoomTime(kTrueAge));
 }
 
 TEST(RecoveredClockTest, OriginStillDatesNewTakesAfterAnOutageOfYears) {

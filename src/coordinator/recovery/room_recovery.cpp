@@ -70,6 +70,7 @@ Future<bool> RoomRecovery::recover_if_lost(VersionedRecord room, RoomTimeEstimat
   if (result == ProbeResult::kLost) status = co_await check_record_is_current(room);
   if (result == ProbeResult::kServed) clock_waits_.erase_wait(state.room_id());
   if (status) {
+    estimate = delay_corrector_.correct_estimate(room.record, estimate);
     pb::RecoverRoomRequest request;
     request.mutable_silent_node_ids()->Assign(silent_node_ids.begin(), silent_node_ids.end());
     request.set_clock_fallback(sweep_fallback.value_or(
@@ -115,6 +116,7 @@ Future<Status> RoomRecovery::check_record_is_current(VersionedRecord room) {
 Detached RoomRecovery::sweep_rooms() {
   for (;;) {
     co_await environment_.scheduler.sleep_for(kSweepInterval);
+    delay_corrector_.detect_step();
     clock_waits_.erase_expired_waits(environment_.scheduler.now());
     std::vector<RoomId> room_ids = select_rooms_to_probe();
     // Each coordinator has its own order, so they share the work.

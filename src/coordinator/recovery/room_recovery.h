@@ -6,6 +6,7 @@
 #include "coordinator/index/room_index.h"
 #include "coordinator/placement/room_placer.h"
 #include "coordinator/recovery/clock_fallback.h"
+#include "coordinator/recovery/request_delay.h"
 #include "store/client/store_client.h"
 
 namespace cuckoo::coordinator {
@@ -52,6 +53,7 @@ class RoomRecovery {
   cluster::EtcdConfirmation& confirmation_;
   std::set<RoomId> recovering_rooms_;
   ClockWaits clock_waits_;
+  RequestDelayCorrector delay_corrector_{environment_.scheduler};
   size_t running_sweep_count_ = 0;
   uint64_t recovered_count_ = 0;
 };
