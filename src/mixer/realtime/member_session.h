@@ -39,6 +39,19 @@ struct MemberSession {
     MemberId member_id = 0;
     protocol::CaptureClaim claim;
   };
+  /// Consecutive frames of a similar delay.
+  struct DelayRun {
+    bool try_extend(Duration delay, Duration max_spread) {
+      min_delay = std::min(min_delay, delay);
+      max_delay = std::max(max_delay, delay);
+      ++frame_count;
+      return max_delay - min_delay <= max_spread;
+    }
+
+    Duration min_delay = 1h;
+    Duration max_delay = -1h;
+    uint32_t frame_count = 0;
+  };
   struct Relay {
     /// On the primary: whether the member's mixes are to go through the standby too.
     [[nodiscard]] bool is_direct_path_cut() const {
@@ -91,13 +104,25 @@ struct MemberSession {
   bool detect_held_frame(Duration delay) {
     constexpr Duration kBaseGrowthPerFrame = 200us;
     constexpr Duration kMaxJitter = 25ms;
+    constexpr uint32_t kMinSteadyFrameCount = 20;
     base_delay = std::min(delay, base_delay + kBaseGrowthPerFrame);
+    // A retransmission or a growing queue changes the delay, and a longer route keeps it.
+    if (!steady_delay.try_extend(delay, kMaxJitter)) steady_delay = {delay, delay, 1};
+    if (steady_delay.frame_count == kMinSteadyFrameCount &&
+        steady_delay.min_delay > base_delay + kMaxJitter / 2)
+      base_delay = steady_delay.min_delay;
     // The frames behind a held one arrive with it, each 20 ms less late.
     const bool is_held = delay > base_delay + std::min(kMaxJitter, 8ms + 3 * mean_jitter) ||
                          delay < held_delay - kFrameDuration / 2;
     if (!is_held) mean_jitter += (delay - base_delay - mean_jitter) / 32;
     held_delay = is_held ? delay : -1h;
     return is_held;
+  }
+
+  void reset_base_delay() {
+    base_delay = 1h;
+    held_delay = -1h;
+    steady_delay = {};
   }
 
   [[nodiscard]] bool is_saving(Time now) const {
@@ -172,6 +197,7 @@ struct MemberSession {
   Duration mean_jitter = 6ms;
   /// Of the previous frame, if that was held.
   Duration held_delay = -1h;
+  DelayRun steady_delay;
   Relay relay;
 };
 

@@ -103,6 +103,15 @@ TEST_F(MixRoomTest, ReservedDecodersLeaveNoSeatsToOtherRooms) {
   EXPECT_EQ(overload.get_free_channel_count(), 2);
 }
 
+TEST_F(MixRoomTest, MixerThatResumesMixingForgetsABestEffortMembersFormerDelay) {
+  ASSERT_FALSE(sessions[0]->detect_held_frame(10ms));
+  for (const bool is_fenced : {true, false}) {
+    room.get_ownership().set_fenced(is_fenced);
+    room.prepare_mix(start_time, jobs);
+  }
+  EXPECT_FALSE(sessions[0]->detect_held_frame(85ms));
+}
+
 TEST_F(MixRoomTest, WaitsForAReorderedFrame) {
   receive_frame(0, kTick);
   receive_frame(1, kTick + 1);

@@ -21,7 +21,10 @@ void TickSchedule::inherit_deadline(Duration deadline) {
 void TickSchedule::start_mixing(RoomTime now) {
   is_mixing_ = true;
   // The delays of an earlier backup may be long out of date.
-  for (size_t index = 0; index < kMaxSeats; ++index) reset_delays(index);
+  for (size_t index = 0; index < kMaxSeats; ++index) {
+    reset_delays(index);
+    if (table_.seats[index].session) table_.seats[index].session->reset_base_delay();
+  }
   if (has_inherited_deadline_) deadline_controller_.set_deadline(deadline_);
   next_tick_ = std::max(next_tick_, get_tick_at(now - deadline_));
   // Events that a member got from a coordinator cannot be relayed. The claim fetches them.
