@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 
 #include "protocol/capture_permit.h"
+#include "tests/known_issue.h"
 #include "tests/mixer/mixer_fixture.h"
 
 namespace cuckoo::test {
@@ -105,6 +106,20 @@ TEST_P(WallClockTest, MuteAfterASecondJoinSaysThatItMissesTheFirstRun) {
   const Result<pb::RoomEvent> mute = try_command(pb::COMMAND_SET_MUTED);
   ASSERT_TRUE(mute);
   EXPECT_TRUE(mute->is_capture_position_unknown());
+}
+
+TEST_P(WallClockTest, MuteAfterASecondJoinRefusesLaterFramesOfTheFirstRun) {
+  ASSERT_TRUE(recover_room(pb::CLOCK_FALLBACK_INTERRUPT_SONG));
+  cluster.add_singer(kRoom, "first");
+  cluster.run_for(2s);
+  ASSERT_TRUE(try_command(pb::COMMAND_SET_MUTED));
+  cluster.run_for(30s);
+  const pb::TakeDescription& take = cluster.sealed_takes.at(0);
+  const protocol::CapturePermit permit(take, take.participants(0),
+                                       singer->session->get_member().instance_id());
+  Stamp stamp = *singer->recorded_stamps.rbegin();
+  stamp.frame_index += 1min / kFrameDuration;
+  EXPECT_KNOWN_ISSUE("SEC-22", EXPECT_FALSE(permit.allows_tick(*permit.find_capture_tick(stamp))));
 }
 
 TEST_P(WallClockTest, RunThatRejoinsWithoutASessionCannotDelayItsRemoval) {

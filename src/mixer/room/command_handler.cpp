@@ -7,13 +7,27 @@
 #include "protocol/ticket.h"
 
 namespace cuckoo::mixer {
+namespace {
+
+/// One node gives at most two of the four readings. So one fast clock does not advance the result,
+/// and a slow one delays it only if it also dated the room's clock.
+WallTime estimate_wall_time(const HostedRoom& room, const pb::RoomCommandRequest& request) {
+  const Duration room_age = room.get_room_time().time_since_epoch();
+  std::array<WallTime, 4> readings{
+      room.get_context().environment.scheduler.get_wall_time(),
+      WallTime(request.coordinator_unix_ms() * 1ms),
+      WallTime(room.get_record().clock_origin_unix_ms() * 1ms) + room_age,
+      WallTime(room.get_record().coordinator_clock_origin_unix_ms() * 1ms) + room_age};
+  std::ranges::sort(readings);
+  return readings[1];
+}
+
+}  // namespace
 
 Future<Result<pb::RoomEvent>> CommandHandler::apply_command(pb::RoomCommandRequest request) {
   if (request.has_issuer() && room_.is_primary()) {
-    // One wrong clock, the coordinator's or this mixer's, must not refuse a valid ticket.
-    const Status status = protocol::check_ticket_expiry(
-        request.issuer(), std::min(context_.environment.scheduler.get_wall_time(),
-                                   WallTime(request.coordinator_unix_ms() * 1ms)));
+    const Status status =
+        protocol::check_ticket_expiry(request.issuer(), estimate_wall_time(room_, request));
     if (!status) return make_ready_future<Result<pb::RoomEvent>>(status.error());
   }
   former_clock_guard_.record_request(room_.get_record(), request.issuer().user_id());
