@@ -6,6 +6,6 @@
 namespace cuckoo::mixer {
 
 /// Converts a seat's statistics to the form in which room statuses and takes report them.
-pb::LinkReport make_link_report(const RoomSnapshot::Seat& seat);
+pb::LinkReport make_link_report(const RoomSnapshot::Seat& seat, const SeatStatistics& statistics);
 
 }  // namespace cuckoo::mixer

@@ -118,6 +118,12 @@ void RoomHandle::record_waiting_command(Time timeout_time) {
   });
 }
 
+void RoomHandle::set_pending_position(PendingPosition position) {
+  thread_.post_task([room = room_, position](MixThread&, Time now) {
+    room->set_pending_position(now, position);
+  });
+}
+
 void RoomHandle::set_fenced(bool is_fenced) {
   thread_.post_task([room = room_, is_fenced](MixThread& thread, Time) {
     room->get_ownership().set_fenced(is_fenced);

@@ -15,6 +15,7 @@ class RoomHandle {
   void publish_record(const pb::RoomRecord& record, Tick current_tick);
   void raise_epoch(protocol::Epoch epoch);
   void record_waiting_command(Time timeout_time);
+  void set_pending_position(PendingPosition position);
   void set_fenced(bool is_fenced);
   void discard_unsaved_frames();
   void correct_clock(Time clock_origin);

@@ -66,7 +66,7 @@ Result<std::shared_ptr<RoomController>> RoomTable::add_room(std::optional<size_t
   const pb::RoomState& state = record->state();
   if (rooms_.contains(state.room_id()))
     return Error{ErrorCode::kConflict, "the mixer already holds this room"};
-  if (!thread_index || !threads_[*thread_index].try_add_seats(state.settings().seat_count())) {
+  if (!thread_index || !threads_[*thread_index].try_add_seats(count_table_seats(state))) {
     return Error{ErrorCode::kNoCapacity, fmt::format("the mixer has fewer than {} free seats",
                                                      protocol::get_seat_price(state.settings()))};
   }
@@ -190,7 +190,7 @@ Result<pb::Empty> RoomTable::sync_room(const pb::SyncRoomRequest& request) {
     return has_endpoint(record->state().placement(), candidate.get_endpoint().id());
   });
   if (request.is_deleted() || thread == threads_.end()) return pb::Empty();
-  if (std::cmp_greater(record->state().settings().seat_count(), count_free_standby_seats(*thread)))
+  if (std::cmp_greater(count_table_seats(record->state()), count_free_standby_seats(*thread)))
     return Error{ErrorCode::kNoCapacity, "the mixer has no space for another standby room"};
   const auto standby =
       add_room(thread->get_index(), std::move(record), context_.peers.estimate_room_time(request));

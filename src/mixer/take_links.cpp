@@ -5,9 +5,13 @@
 
 #include "mixer/commands/room_record.h"
 #include "mixer/link_report.h"
+#include "protocol/room_state.h"
 
 namespace cuckoo::mixer {
 namespace {
+
+/// By then a take's last tick has been mixed.
+constexpr Tick kMaxMixDelayTicks = 500ms / kFrameDuration;
 
 /// Returns `link` with the counters of `total` added, and the longer of the two gaps.
 pb::LinkReport add_counters(pb::LinkReport link, const pb::LinkReport& total) {
@@ -38,6 +42,12 @@ pb::LinkReport subtract_counters(pb::LinkReport link, const pb::LinkReport& base
   return link;
 }
 
+/// True if the member of `share` still has the role in which it was counted.
+bool is_seated(const pb::RoomState& state, const pb::LinkShare& share) {
+  const pb::Member* member = protocol::find_member(state, share.member_id());
+  return member != nullptr && (member->role() == pb::ROLE_LISTENER) == share.is_listener();
+}
+
 }  // namespace
 
 void TakeLinks::record_snapshot(const pb::RoomRecord& record, const RoomSnapshot& snapshot,
@@ -46,17 +56,24 @@ void TakeLinks::record_snapshot(const pb::RoomRecord& record, const RoomSnapshot
     return share.take_number() <= record.state().sequence() &&
            find_open_take(record, share.take_number()) == nullptr;
   });
-  // A primary that hears nobody may have been replaced, and then conceals frames that nobody
-  // misses. The frames count once a member is heard again.
-  if (is_primary && std::ranges::none_of(snapshot.seats, [](const RoomSnapshot::Seat& seat) {
-        return seat.silence && *seat.silence < 5 * kFrameDuration;
-      }))
-    return;
+  if (std::exchange(epoch_, snapshot.epoch) != snapshot.epoch)
+    epoch_sequence_ = protocol::get_epoch_counter(epoch_) > 1 ? record.state().sequence() : 0;
   const uint32_t take_number = snapshot.statistics_take_number;
   const pb::TakeDescription* take = find_open_take(record, take_number);
-  const bool is_counted =
-      is_primary && take != nullptr &&
-      (take->stop_sequence() == 0 || tick <= take->segments().rbegin()->start_tick());
+  const bool is_stopped = take != nullptr && take->stop_sequence() != 0;
+  // A primary that hears nobody may have been replaced, and then conceals frames that nobody
+  // misses. The frames count once a member is heard again, or the take has stopped.
+  if (is_primary && !is_stopped &&
+      std::ranges::none_of(snapshot.seats, &RoomSnapshot::Seat::has_recent_packet)) {
+    // The next count replaces the mark, unless the member has left by then.
+    for (pb::LinkShare& share : shares_) {
+      if (share.take_number() == take_number && share.source_id() == source_id_ &&
+          is_seated(record.state(), share))
+        share.mutable_link()->set_is_partial(true);
+    }
+    return;
+  }
+  const Tick end_tick = is_stopped ? take->segments().rbegin()->start_tick() : tick;
   for (const pb::Member& member : record.state().members()) {
     const RoomSnapshot::Seat& seat = snapshot.seats.at(member.seat_index());
     if (seat.join_sequence != member.join_sequence() || !seat.silence) continue;
@@ -68,13 +85,16 @@ void TakeLinks::record_snapshot(const pb::RoomRecord& record, const RoomSnapshot
       baseline.link.clear_late_frames();
       baseline.link.clear_longest_gap_ms();
     }
-    const pb::LinkReport link = make_link_report(seat);
+    const pb::LinkReport link = make_link_report(seat, seat.take_statistics);
+    const bool is_counted =
+        is_primary && take != nullptr &&
+        (baseline.tick ? *baseline.tick <= end_tick + kMaxMixDelayTicks : tick <= end_tick);
     const bool is_listener = member.role() == pb::ROLE_LISTENER;
     if (pb::LinkShare* share =
             is_counted ? get_share(take_number, member.id(), is_listener, source_id_) : nullptr) {
       *share->mutable_link() = add_counters(subtract_counters(link, baseline.link), share->link());
-      if (tick > baseline.tick.value_or(tick))
-        share->set_frame_count(share->frame_count() + tick - *baseline.tick);
+      if (const Tick last_tick = std::min(tick, end_tick); last_tick > baseline.tick.value_or(tick))
+        share->set_frame_count(share->frame_count() + last_tick - *baseline.tick);
       share->set_version(share->version() + 1);
       has_unexported_change_ = true;
     }
@@ -125,7 +145,8 @@ std::optional<pb::LinkShare> TakeLinks::sum_shares(uint32_t take_number, MemberI
       continue;
     if (!total) total.emplace();
     pb::LinkReport& link = *total->mutable_link();
-    const bool is_partial = link.is_partial() || share.source_id() != source_id_;
+    const bool is_partial = link.is_partial() || share.link().is_partial() ||
+                            share.source_id() != source_id_ || take_number <= epoch_sequence_;
     // The delays and the drift are those of the mixer that served the member longest.
     link = share.version() > total->version() ? add_counters(share.link(), link)
                                               : add_counters(link, share.link());

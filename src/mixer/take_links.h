@@ -44,6 +44,9 @@ class TakeLinks {
                                                         bool is_listener) const;
 
   const uint64_t source_id_;
+  protocol::Epoch epoch_ = 0;
+  /// Takes up to this number began under an earlier epoch.
+  uint32_t epoch_sequence_ = 0;
   std::array<Baseline, kMaxSeats> baselines_;
   std::vector<pb::LinkShare> shares_;
   bool has_unexported_change_ = false;

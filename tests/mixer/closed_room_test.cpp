@@ -1,5 +1,6 @@
 #include <gtest/gtest.h>
 
+#include "tests/known_issue.h"
 #include "tests/mixer/mixer_fixture.h"
 
 namespace cuckoo::test {
@@ -46,6 +47,43 @@ TEST(ClosedRoomTest, MemberWhoTalksOnAfterTheCloseIsNotHeard) {
   cluster.run_for(5s);
   ASSERT_FALSE(talker.session->get_room_state().is_closed());
   EXPECT_NEAR(listener.heard_stamps.rbegin()->first, close->tick() + 50, 2);
+}
+
+/// Fills two thirds of a cluster six times within 20 s, with rooms of 8 seats that close while
+/// their takes wait for `singer_count` vanished singers. Returns how many rooms were refused.
+int count_refused_rooms(int singer_count) {
+  MixerCluster cluster(3);
+  int refused_count = 0;
+  for (RoomId room_id = 1; room_id <= 36; ++room_id) {
+    if (room_id % 6 == 1) cluster.run_for(2s);
+    if (!cluster.create_room(room_id, kMaxSeats, room_id % 3)) {
+      ++refused_count;
+      continue;
+    }
+    for (int index = 0; index < singer_count; ++index) {
+      pb::RoomJoinRequest request;
+      request.mutable_claims()->set_room_id(room_id);
+      request.mutable_claims()->set_user_id(std::to_string(index));
+      request.mutable_join()->set_instance_id(1 + index);
+      EXPECT_TRUE(cluster.simulation.world.wait_for(
+          cluster.call_primary<pb::JoinGrant>(cluster.get_backend(), request)));
+    }
+    EXPECT_TRUE(cluster.apply_command(room_id, make_command(pb::COMMAND_PLAY)));
+    cluster.get_backend().process.schedule_after(1s, [&cluster, room_id] {
+      cluster.send_command(room_id, make_command(pb::COMMAND_CLOSE));
+    });
+  }
+  EXPECT_TRUE(cluster.sealed_takes.empty());
+  return refused_count;
+}
+
+TEST(ClosedRoomSeatsTest, FreeSeatsOfClosedRoomsBlockNoAdmission) {
+  EXPECT_EQ(count_refused_rooms(1), 0);
+}
+
+TEST(ClosedRoomSeatsTest, VanishedSingersOfClosedRoomsBlockNoAdmission) {
+  const int refused_count = count_refused_rooms(kMaxSeats);
+  EXPECT_KNOWN_ISSUE("MISS-434", EXPECT_EQ(refused_count, 0));
 }
 
 }  // namespace

@@ -143,5 +143,66 @@ TEST(TakeLinksTest, FiguresOfASinglePrimaryAreNotPartial) {
   EXPECT_FALSE(link.is_partial());
 }
 
+class TakeLinksOutageTest : public testing::Test {
+ protected:
+  static constexpr RoomId kRoomId = 7;
+  static constexpr uint32_t kSongFrameCount = 1000;
+
+  void SetUp() override {
+    ASSERT_TRUE(cluster.create_room(kRoomId, 4));
+    for (const char* user_id : {"ana", "bo"}) cluster.add_singer(kRoomId, user_id);
+    pb::Command command = make_command(pb::COMMAND_SET_SONG);
+    command.mutable_song()->set_frame_count(kSongFrameCount);
+    ASSERT_TRUE(cluster.apply_command(kRoomId, command));
+    ASSERT_TRUE(cluster.apply_command(kRoomId, make_command(pb::COMMAND_PLAY)));
+    cluster.run_for(3s);
+  }
+
+  void cut_singers(const simulator::Network::HostSet& hosts, Duration duration) {
+    const auto partition = cluster.simulation.network.add_partition(
+        hosts, {"mixer-0", "mixer-1", "mixer-2", "mixer-3"});
+    cluster.run_for(duration);
+    cluster.simulation.network.heal_partition(partition);
+  }
+
+  pb::LinkReport read_first_link() {
+    cluster.run_for(45s);
+    return cluster.sealed_takes.at(0).participants().at(0).link();
+  }
+
+  MixerCluster cluster;
+};
+
+TEST_F(TakeLinksOutageTest, FiguresEndWithTheTakesLastFrame) {
+  const pb::LinkReport link = read_first_link();
+  EXPECT_EQ(link.mixed_frames() + link.concealed_frames(), kSongFrameCount);
+}
+
+TEST_F(TakeLinksOutageTest, GapOutlastsTheSingersChannel) {
+  cut_singers({"ana"}, 14s);
+  const pb::LinkReport link = read_first_link();
+  EXPECT_NEAR(link.longest_gap_ms(), 14'000, 200);
+  EXPECT_EQ(link.mixed_frames() + link.concealed_frames(), kSongFrameCount);
+}
+
+TEST_F(TakeLinksOutageTest, OutageOfAllSingersUntilAfterTheStopIsConcealed) {
+  cut_singers({"ana", "bo"}, 50s);
+  const pb::LinkReport link = read_first_link();
+  EXPECT_LT(link.mixed_frames(), 150);
+  EXPECT_EQ(link.mixed_frames() + link.concealed_frames(), kSongFrameCount);
+  EXPECT_FALSE(link.is_partial());
+}
+
+TEST_F(TakeLinksOutageTest, FiguresAfterALossOfAllMixersArePartial) {
+  for (MixerHost& host : cluster.mixers) host.node.process.kill();
+  for (const char* node_id : {"mixer-4", "mixer-5"}) cluster.mixers.emplace_back(cluster, node_id);
+  cluster.run_for(8s);
+  ASSERT_TRUE(cluster.simulation.world.wait_for(cluster.get_backend().transport.call<pb::RoomState>(
+      "mixer-4", cluster.make_recovery_request(kRoomId), 1s)));
+  const pb::LinkReport link = read_first_link();
+  EXPECT_GT(link.mixed_frames(), 0);
+  EXPECT_TRUE(link.is_partial());
+}
+
 }  // namespace
 }  // namespace cuckoo::test

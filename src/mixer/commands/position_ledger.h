@@ -11,6 +11,8 @@ namespace cuckoo::mixer {
 
 /// The events after `sequence` that the primary of `epoch` wrote.
 struct WrittenEvents {
+  bool operator==(const WrittenEvents&) const = default;
+
   protocol::Epoch epoch = 0;
   uint32_t sequence = 0;
   /// Of their first position, or UINT32_MAX.

@@ -8,6 +8,9 @@ namespace {
 
 /// Below kMinNoticePeriod by more than a step of the room clock at a change of primary.
 constexpr Duration kExpiredNoticePeriod = 350ms;
+/// A timer that is later than this shows that the thread is short of CPU. The mix thread takes a
+/// pending position for overdue at about the same time.
+constexpr Duration kMaxTimerLateness = 90ms;
 /// An inherited position that is this far ahead is not worth another commit.
 constexpr Duration kMinInheritedNoticePeriod = 200ms;
 /// A mute or removal is announced at most this long after its tick. The rest of the capture skew is
@@ -301,13 +304,36 @@ Future<Result<cluster::Revision>> RoomLog::commit_draft(ArenaRecord& draft, bool
 Detached RoomLog::report_position_expiry(WrittenEvents events) {
   const std::weak_ptr<RoomLog> log = weak_from_this();
   const RoomTime expiry_time = get_tick_start(events.tick) - kExpiredNoticePeriod;
+  Scheduler& scheduler = environment_.scheduler;
+  const auto is_settled = [&] {
+    return log.expired() || owner_ == nullptr || record_->state().sequence() > events.sequence;
+  };
+  pending_positions_.push_back(events);
+  publish_pending_position();
+  Time due_time;
   do {
-    co_await environment_.scheduler.sleep_for(
-        std::max(expiry_time - owner_->get_room_time(), Duration(1ms)));
-    if (log.expired() || owner_ == nullptr || record_->state().sequence() > events.sequence)
-      co_return;
+    due_time = scheduler.now() + std::max(expiry_time - owner_->get_room_time(), Duration(1ms));
+    co_await scheduler.sleep_for(due_time - scheduler.now());
+    if (is_settled()) co_return;
   } while (owner_->get_room_time() < expiry_time);
   owner_->get_standbys().send_position_expiry(events.epoch, events.tick);
+  // A starved mixer can have its room placed again, by a mixer that has not had that report.
+  while (scheduler.now() - due_time > kMaxTimerLateness) {
+    due_time = scheduler.now() + kFrameDuration;
+    co_await scheduler.sleep_for(kFrameDuration);
+    if (is_settled()) co_return;
+  }
+  std::erase(pending_positions_, events);
+  publish_pending_position();
+}
+
+void RoomLog::publish_pending_position() {
+  std::erase_if(pending_positions_, [this](const WrittenEvents& events) {
+    return events.sequence < record_->state().sequence();
+  });
+  const auto first = std::ranges::min_element(pending_positions_, {}, &WrittenEvents::tick);
+  if (first == pending_positions_.end()) return owner_->on_pending_position_changed(0, UINT32_MAX);
+  owner_->on_pending_position_changed(first->sequence, first->tick);
 }
 
 bool RoomLog::apply_late_resignation(pb::RoomRecord& draft) {

@@ -63,6 +63,9 @@ class RoomLog : public std::enable_shared_from_this<RoomLog> {
     /// True if another mixer has taken over, and `placement` leaves it out.
     [[nodiscard]] virtual bool drops_successor(const pb::Placement& placement) const = 0;
     virtual void on_record_changed(const pb::Placement& previous_placement) = 0;
+    /// No mix from `tick` on may be sent until an event after `sequence` is announced, or until the
+    /// next call. UINT32_MAX: no position is pending.
+    virtual void on_pending_position_changed(uint32_t sequence, Tick tick) = 0;
     /// Another mixer has claimed the record with a higher epoch.
     virtual void on_replaced(const pb::Placement& placement) = 0;
     /// The record was never written, or this mixer has no part in the room.
@@ -117,7 +120,9 @@ class RoomLog : public std::enable_shared_from_this<RoomLog> {
   Future<> choose_unasked_standbys(ArenaRecord& draft, bool is_rewrite);
   Future<Result<cluster::Revision>> commit_draft(ArenaRecord& draft, bool is_rewrite);
   /// Tells the standbys if `events` are still unannounced when it is too late to announce them.
+  /// Their position is pending from now until then, or until this thread runs on time again.
   Detached report_position_expiry(WrittenEvents events);
+  void publish_pending_position();
   /// Returns true if that has freed positions of `draft` to move.
   bool apply_late_resignation(pb::RoomRecord& draft);
   Future<Status> commit_and_announce(ArenaRecord draft);
@@ -143,6 +148,7 @@ class RoomLog : public std::enable_shared_from_this<RoomLog> {
   std::optional<WrittenEvents> inherited_events_;
   /// The epoch of this mixer's last write, until that is announced.
   std::optional<protocol::Epoch> unannounced_epoch_;
+  std::vector<WrittenEvents> pending_positions_;
 };
 
 }  // namespace cuckoo::mixer

@@ -5,6 +5,12 @@
 
 namespace cuckoo::mixer {
 
+/// The health of a mixer whose control thread does not run, and last reported `as_primary`.
+constexpr protocol::Health get_stalled_health(protocol::Health as_primary, bool is_primary) {
+  if (!is_primary) return {.is_draining = true};
+  return {.is_draining = as_primary.is_draining, .has_lost_etcd = true, .has_lost_stores = true};
+}
+
 /// The health that a mixer advertises to one room's members, in each of its two roles.
 class AdvertisedHealth {
  public:

@@ -41,6 +41,7 @@ void MixRoom::swap_view(Time now, std::shared_ptr<const RoomView>& view,
   }
   room_.schedule.find_awaited_seats();
   room_.ownership.record_claim(now, room_.get_view());
+  room_.update_hold(now);
   // Until a member has new events, a failure of this mixer can make their announcement late.
   if (room_.ownership.is_primary() && room_.get_view().sequence > view->sequence)
     send_status(room_, now);
@@ -70,6 +71,10 @@ void MixRoom::set_health(Time now, protocol::Health as_primary, protocol::Health
       [now](const ClientEvidence& client) { return client.last_heard > now - kConnectionTimeout; });
   if (room_.ownership.is_primary())
     room_.ownership.set_primary_health(as_primary.get_rank(), has_members);
+  // A successor that cannot read the record mixes on, as its predecessor would have without etcd.
+  if (room_.ownership.is_primary() && as_primary.has_lost_etcd &&
+      !room_.thread.is_control_thread_hung)
+    room_.hold.set_reported_position({});
   // A handover would otherwise wait for the members' next keepalives.
   if (has_standby_rank_risen && !room_.ownership.is_primary()) send_status(room_, now);
 }
@@ -90,6 +95,7 @@ RoomSnapshot MixRoom::take_snapshot(Time now) const {
     result.uplink_delay = room_.schedule.get_suggested_lead(index);
     result.report = seat.report;
     result.statistics = seat.channel.get_statistics();
+    result.take_statistics = tick_mixer_.is_recording() ? result.statistics : seat.take_statistics;
   }
   for (size_t index = 0; index < room_.get_view().mixers.size(); ++index) {
     const uint32_t mixer_id = room_.get_view().mixers[index].id;
@@ -108,20 +114,25 @@ bool MixRoom::needs_relay_session(size_t seat_index, uint32_t join_sequence) con
 }
 
 void MixRoom::receive_beacon(Time arrival_time, const RoomBeacon& beacon) {
-  if (room_.ownership.follow_beacon(arrival_time, beacon, room_.get_view()))
-    room_.schedule.inherit_deadline(beacon.deadline);
+  if (!room_.ownership.follow_beacon(arrival_time, beacon, room_.get_view())) return;
+  room_.schedule.inherit_deadline(beacon.deadline);
+  room_.hold.set_reported_position(beacon.held_position);
+}
+
+void MixRoom::set_pending_position(Time now, PendingPosition position) {
+  room_.hold.set_own_position(position);
+  room_.update_hold(now);
 }
 
 void MixRoom::queue_beacons(Time now, bool is_periodic) {
   if (room_.thread.is_control_thread_hung) {
-    set_health(now,
-               {.is_draining = room_.health.get_primary_health().is_draining,
-                .has_lost_etcd = true,
-                .has_lost_stores = true},
-               {.is_draining = true});
+    const protocol::Health health = room_.health.get_primary_health();
+    set_health(now, get_stalled_health(health, true), get_stalled_health(health, false));
     room_.health.mark_expired();
   }
-  room_.ownership.queue_beacons(now, room_.get_view(), room_.schedule.get_deadline(), is_periodic);
+  room_.update_hold(now);
+  room_.ownership.queue_beacons(now, room_.get_view(), room_.schedule.get_deadline(), room_.hold,
+                                is_periodic);
 }
 
 }  // namespace cuckoo::mixer

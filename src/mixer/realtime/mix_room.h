@@ -26,6 +26,7 @@ class MixRoom {
   void swap_session(size_t seat_index, std::shared_ptr<MemberSession>& session);
   /// A standby must have been healthy for longer than a primary, so that rooms do not flap.
   void set_health(Time now, protocol::Health as_primary, protocol::Health as_standby);
+  void set_pending_position(Time now, PendingPosition position);
   RoomOwnership& get_ownership() { return room_.ownership; }
   [[nodiscard]] RoomSnapshot take_snapshot(Time now) const;
   /// True if that run of the seat's member has no session, without which its frames are not used.

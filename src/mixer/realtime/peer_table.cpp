@@ -24,6 +24,27 @@ void transfer_batch(auto& wire, auto& batch) {
   }
 }
 
+/// Held positions follow the batch, where a mixer that does not know them ignores them.
+void write_held_positions(protocol::WireWriter& writer, const BeaconBatch& batch) {
+  for (uint8_t index = 0; index < batch.count; ++index) {
+    const PendingPosition& position = batch.beacons[index].held_position;
+    if (position.is_set()) writer.transfer(index, position.sequence, position.tick);
+  }
+}
+
+void read_held_positions(protocol::WireReader& reader, BeaconBatch& batch) {
+  for (RoomBeacon& beacon : std::span(batch.beacons).first(batch.count)) beacon.held_position = {};
+  while (reader.is_valid() && !reader.get_remaining().empty()) {
+    uint8_t index = 0;
+    PendingPosition position;
+    reader.transfer(index, position.sequence, position.tick);
+    if (reader.is_valid() && index < batch.count) batch.beacons[index].held_position = position;
+  }
+}
+
+/// A held position takes the space of one more beacon.
+size_t count_slots(const RoomBeacon& beacon) { return beacon.held_position.is_set() ? 2 : 1; }
+
 }  // namespace
 
 PeerTable::PeerTable(uint32_t own_id, std::span<const protocol::Key> secrets,
@@ -86,7 +107,9 @@ void PeerTable::queue_beacon(uint32_t peer_id, const RoomBeacon& beacon) {
   const auto peer = std::ranges::find(peers_, peer_id, &Peer::id);
   if (peer == peers_.end()) return;
   BeaconBatch& batch = peer->outgoing;
-  if (batch.count == batch.beacons.size()) send_heartbeat_part(*peer);
+  if (peer->used_slot_count + count_slots(beacon) > batch.beacons.size())
+    send_heartbeat_part(*peer);
+  peer->used_slot_count += count_slots(beacon);
   batch.beacons[batch.count++] = beacon;
 }
 
@@ -108,7 +131,8 @@ void PeerTable::send_heartbeat_part(Peer& peer) {
                   peer.unanswered_count);
   writer.transfer_flags(is_overloaded_);
   transfer_batch(writer, peer.outgoing);
-  peer.outgoing.count = 0;
+  write_held_positions(writer, peer.outgoing);
+  peer.outgoing.count = peer.used_slot_count = 0;
   const size_t size = ciphers_.front()
                           .encrypt(std::span(buffer).subspan(1), kHeartbeatNonceBytes,
                                    writer.get_written().size() - 1)
@@ -133,6 +157,7 @@ bool PeerTable::receive_heartbeat(Time arrival_time, ByteSpan datagram, BeaconBa
   reader.transfer(receiver_id, unanswered_count);
   reader.transfer_flags(is_overloaded);
   transfer_batch(reader, batch);
+  read_held_positions(reader, batch);
   if (!reader.is_valid() || receiver_id != own_id_) return false;
 
   const auto peer = std::ranges::find(peers_, sender_id, &Peer::id);

@@ -5,6 +5,7 @@
 #include "base/ids.h"
 #include "base/time.h"
 #include "mixer/realtime/failover_timing.h"
+#include "mixer/realtime/position_hold.h"
 #include "mixer/realtime/relay_codec.h"
 #include "protocol/media_packets.h"
 #include "protocol/packet_cipher.h"
@@ -23,6 +24,7 @@ struct RoomBeacon {
   /// The primary's health, without an overload of its thread. A member's report counts only down to
   /// this rank.
   protocol::HealthRank health = protocol::HealthRank::kDraining;
+  PendingPosition held_position;
 };
 
 struct BeaconBatch {
@@ -81,6 +83,8 @@ class PeerTable {
     uint8_t unanswered_count = 0;
     uint8_t reported_unanswered_count = 0;
     bool is_overloaded = false;
+    /// Of `outgoing`.
+    uint8_t used_slot_count = 0;
     SocketAddress address;
     BeaconBatch outgoing;
   };

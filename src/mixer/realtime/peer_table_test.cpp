@@ -52,6 +52,25 @@ TEST_F(PeerTableTest, HeartbeatCarriesAnyNumberOfBeacons) {
   EXPECT_EQ(send_heartbeat(38).size(), 1);
 }
 
+TEST_F(PeerTableTest, BeaconsCarryTheirHeldPositions) {
+  const auto get_position = [](RoomId room_id) {
+    const auto number = static_cast<uint32_t>(room_id);
+    return room_id % 3 == 0 ? PendingPosition() : PendingPosition{number, 2 * number};
+  };
+  for (RoomId room_id = 1; room_id <= 200; ++room_id)
+    sender.queue_beacon(2, {.room_id = room_id, .held_position = get_position(room_id)});
+  sender.send_heartbeats(false);
+  size_t beacon_count = 0;
+  BeaconBatch batch;
+  for (const std::vector<uint8_t>& datagram : sent_datagrams) {
+    ASSERT_TRUE(receiver.receive_heartbeat(Time(), datagram, batch));
+    for (const RoomBeacon& beacon : std::span(batch.beacons).first(batch.count))
+      EXPECT_EQ(beacon.held_position, get_position(beacon.room_id));
+    beacon_count += batch.count;
+  }
+  EXPECT_EQ(beacon_count, 200);
+}
+
 TEST_F(PeerTableTest, AcceptsEachDatagramOfTheNewestHeartbeatOnceInAnyOrder) {
   const Datagrams older_datagrams = send_heartbeat(200);
   Datagrams datagrams = send_heartbeat(200);

@@ -23,7 +23,14 @@ struct RoomContext {
   [[nodiscard]] const RoomView& get_view() const { return announced.get_view(); }
   /// In this mixer's current role.
   [[nodiscard]] protocol::Health get_health() const {
+    if (hold.is_overdue())
+      return get_stalled_health(health.get_primary_health(), ownership.is_primary());
     return health.get_health(thread.overload, ownership.is_primary(), schedule.is_mixing());
+  }
+  /// Must follow a change of `hold`, of the timeline or of the time.
+  void update_hold(Time now) {
+    if (hold.update_positions(ownership.to_room_time(now), announced.get_timeline_sequence()))
+      ownership.request_beacon();
   }
   /// True if the seat's mixes are sent.
   [[nodiscard]] bool is_serving(Time now, size_t seat_index) const {
@@ -34,6 +41,7 @@ struct RoomContext {
   SeatTable& table;
   RoomOwnership ownership;
   AdvertisedHealth health;
+  PositionHold hold;
   FrameSaver saver;
   TickSchedule schedule;
   AnnouncedState announced;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "mixer/realtime/advertised_health.h"
 #include "mixer/realtime/failover_timing.h"
 
 namespace cuckoo::mixer {
@@ -37,8 +38,7 @@ void RoomOwnership::raise_epoch(Time now, protocol::Epoch epoch) {
   // Another mixer's takeover ends no backup, because a new member may have reached only this one.
   if (is_primary()) action_ = StandbyAction::kIdle;
   empty_room_health_ = primary_health_ = protocol::HealthRank::kFull;
-  is_beacon_urgent_ = is_primary();
-  context_.has_urgent_beacons |= is_beacon_urgent_;
+  request_beacon();
   context_.post_notice(Notice::Kind::kEpochChanged, room_id_);
 }
 
@@ -213,11 +213,14 @@ bool RoomOwnership::evaluate_standby(Time now, bool is_tick_due, const RoomView&
 }
 
 void RoomOwnership::queue_beacons(Time now, const RoomView& view, Duration deadline,
-                                  bool is_periodic) {
+                                  const PositionHold& hold, bool is_periodic) {
   if (!is_primary() || (!is_periodic && !is_beacon_urgent_)) return;
+  const protocol::HealthRank health =
+      hold.is_overdue() ? std::min(primary_health_, get_stalled_health({}, true).get_rank())
+                        : primary_health_;
   for (const RoomView::Mixer& mixer : view.mixers) {
     context_.peers.queue_beacon(mixer.id, {room_id_, epoch_, to_room_time(now), deadline,
-                                           empty_room_health_, primary_health_});
+                                           empty_room_health_, health, hold.get_held_position()});
   }
   is_beacon_urgent_ = false;
 }

@@ -91,8 +91,14 @@ class RoomOwnership {
   void run_due_evaluation(Time now, bool is_tick_due, const RoomView& view,
                           std::span<const ClientEvidence> clients);
 
+  /// A primary sends its next beacon with the next heartbeat.
+  void request_beacon() {
+    is_beacon_urgent_ = is_primary();
+    context_.has_urgent_beacons |= is_beacon_urgent_;
+  }
   /// Queues a beacon for each standby if its state has changed, or if `is_periodic`.
-  void queue_beacons(Time now, const RoomView& view, Duration deadline, bool is_periodic);
+  void queue_beacons(Time now, const RoomView& view, Duration deadline, const PositionHold& hold,
+                     bool is_periodic);
 
  private:
   /// Runs a standby's rules. Returns true if they must run again soon.

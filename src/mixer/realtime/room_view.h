@@ -68,6 +68,8 @@ struct RoomSnapshot {
     Duration uplink_delay{};
     protocol::ClientReport report;
     SeatStatistics statistics;
+    /// As they were after the last recorded tick.
+    SeatStatistics take_statistics;
 
     [[nodiscard]] bool is_connected() const { return silence && *silence < kConnectionTimeout; }
     [[nodiscard]] bool has_recent_packet() const { return silence && *silence < 100ms; }

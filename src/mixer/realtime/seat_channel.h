@@ -63,6 +63,12 @@ class SeatChannel {
     counters.mixed_frames += is_mixed;
     counters.concealed_frames += is_concealed;
   }
+  /// For a tick of a closed channel, which costs the thread no concealment.
+  void count_missing_frame() {
+    ++statistics_.concealed_frames;
+    statistics_.longest_gap_frames =
+        std::max(statistics_.longest_gap_frames, ++statistics_.current_gap_frames);
+  }
   void count_late_frame() { ++statistics_.late_frames; }
   void reset_statistics() { statistics_ = {}; }
   [[nodiscard]] const SeatStatistics& get_statistics() const { return statistics_; }

@@ -15,6 +15,8 @@ struct alignas(64) RoomSeat {
   SeatChannel channel;
   uint32_t settled_sequence = 0;
   protocol::ClientReport report;
+  /// The channel's statistics when the room last stopped recording.
+  SeatStatistics take_statistics;
   /// Keeps one member's relayed announcements from filling the notice queue.
   TokenBucket relay_limit{20, 5};
   /// The same for its handshakes.

@@ -63,6 +63,7 @@ size_t TickMixer::prepare_mix(RoomContext& room, Time now,
                               std::span<engine::MemberJob, kMaxSeats> jobs) {
   update_mixing_state(room, now);
   if (!is_mixable(room, now)) return 0;
+  room.update_hold(now);
   const Duration lateness = room.ownership.to_room_time(now) - room.schedule.get_deadline_time();
   const auto backlog_tick_count = static_cast<Tick>(lateness / kFrameDuration);
   if (room.thread.overload.is_overloaded()) {
@@ -75,7 +76,8 @@ size_t TickMixer::prepare_mix(RoomContext& room, Time now,
     room.ownership.update_member_reachability(now, room.table.evidence);
   const size_t job_count = fill_jobs(room, now, jobs);
   if (lateness > kLateMixThreshold) room.thread.counters.late_mixes += job_count;
-  if (job_count == 0) room.schedule.finish_empty_tick();
+  if (job_count == 0 && has_absent_singer_) room.schedule.advance_tick();
+  if (job_count == 0 && !has_absent_singer_) room.schedule.finish_empty_tick();
   return job_count;
 }
 
@@ -89,11 +91,22 @@ size_t TickMixer::fill_jobs(RoomContext& room, Time now,
       std::exchange(statistics_take_number_, stamp.take_number) != stamp.take_number) {
     for (RoomSeat& seat : room.table.seats) seat.channel.reset_statistics();
   }
+  if (std::exchange(is_recording_, stamp.is_recorded()) && !is_recording_) {
+    for (RoomSeat& seat : room.table.seats) seat.take_statistics = seat.channel.get_statistics();
+  }
   missed_segment_.reset();
+  has_absent_singer_ = false;
   size_t job_count = 0;
   for (const size_t index : announced.get_occupied_seats()) {
-    if (!update_channel(room, now, index)) continue;
     RoomSeat& seat = room.table.seats[index];
+    if (!update_channel(room, now, index)) {
+      if (is_recording_ && announced.get_audible_seats().contains(index) && seat.session &&
+          seat.session->is_capturing) {
+        seat.channel.count_missing_frame();
+        has_absent_singer_ = true;
+      }
+      continue;
+    }
     engine::MemberJob& job = jobs[job_count++];
     seat.channel.prepare_job(codec_profile, *seat.session, job);
     if (!announced.get_audible_seats().contains(index) || tick >= room.get_view().closed_tick)
@@ -138,6 +151,12 @@ void TickMixer::finish_mix(RoomContext& room, Time now, const engine::RoomJob& j
     if (!room.is_serving(now, seat_indices[job_index])) continue;
     // The member has left the segment of this mix.
     if (missed_segment_ && session.applied_sequence >= *missed_segment_) continue;
+    if (mix.tick >= room.hold.get_held_position().tick) {
+      // The member keeps its clock and its acknowledgements, and raises no alarm.
+      protocol::DownlinkPacket status;
+      send_downlink(room, now, session, status);
+      continue;
+    }
     const engine::MemberJob& member = job.members[job_index];
     mix.payload = std::span(member.output).first(member.output_size);
     mix.suggested_lead = schedule.get_suggested_lead(seat_indices[job_index]);

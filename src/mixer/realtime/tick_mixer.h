@@ -27,11 +27,16 @@ class TickMixer {
 
   /// The take in which the channels' statistics were counted.
   [[nodiscard]] uint32_t get_statistics_take_number() const { return statistics_take_number_; }
+  /// True if the last tick belonged to that take.
+  [[nodiscard]] bool is_recording() const { return is_recording_; }
 
  private:
   size_t fill_jobs(RoomContext& room, Time now, std::span<engine::MemberJob, kMaxSeats> jobs);
 
   uint32_t statistics_take_number_ = 0;
+  bool is_recording_ = false;
+  /// The last tick lacked a singer who has been silent for too long to keep a channel.
+  bool has_absent_singer_ = false;
   /// A segment in a frame of the tick being mixed that the room's timeline lacks.
   std::optional<uint32_t> missed_segment_;
 };

@@ -13,6 +13,10 @@ constexpr Duration kMaxOutage = 10s;
 
 }  // namespace
 
+uint32_t count_table_seats(const pb::RoomState& state) {
+  return state.is_closed() ? std::max(state.members_size(), 1) : state.settings().seat_count();
+}
+
 HostedRoom::HostedRoom(MixerContext& context, ThreadHandle& thread, ArenaRecord record,
                        RoomTime room_time)
     : context_(context),
@@ -37,10 +41,15 @@ void HostedRoom::remove_room() {
   if (std::exchange(is_removed_, true)) return;
   log_->close();
   handle_.remove_room();
-  get_thread().remove_seats(get_state().settings().seat_count());
+  get_thread().remove_seats(std::exchange(table_seat_count_, 0));
   on_removed();
   // The maintenance loop keeps this object alive until its next round.
   context_.erase_room(get_state().room_id());
+}
+
+void HostedRoom::shrink_table_seats() {
+  const uint32_t seat_count = std::min(table_seat_count_, count_table_seats(get_state()));
+  get_thread().remove_seats(std::exchange(table_seat_count_, seat_count) - seat_count);
 }
 
 void HostedRoom::record_snapshot(const RoomSnapshot& snapshot) {
@@ -155,7 +164,7 @@ Result<pb::RoomStatus> HostedRoom::get_status() const {
     if (seat.join_sequence != member.join_sequence()) continue;
     // The snapshot of a hung thread is out of date.
     member_status.set_is_connected(seat.is_connected() && !get_thread().is_hung());
-    *member_status.mutable_link() = make_link_report(seat);
+    *member_status.mutable_link() = make_link_report(seat, seat.statistics);
   }
   return status;
 }

@@ -6,6 +6,9 @@
 
 namespace cuckoo::mixer {
 
+/// The seats that a room takes in its thread's tables. Nobody joins a closed room.
+uint32_t count_table_seats(const pb::RoomState& state);
+
 /// What this mixer knows of one room: its record, its epoch, and the last snapshot of its mix
 /// thread. The parts of a RoomController read it, and their coroutines keep it, and thereby
 /// themselves, alive.
@@ -54,6 +57,8 @@ class HostedRoom : public RoomLog::Owner, public std::enable_shared_from_this<Ho
 
   /// Tells neither the mix thread nor on_epoch_changed().
   void set_initial_epoch(protocol::Epoch epoch) { epoch_ = epoch; }
+  /// Frees the table seats that the record no longer needs.
+  void shrink_table_seats();
   virtual void on_epoch_changed() = 0;
   /// Called last before the room leaves the mixer's table.
   virtual void on_removed() = 0;
@@ -63,6 +68,9 @@ class HostedRoom : public RoomLog::Owner, public std::enable_shared_from_this<Ho
   [[nodiscard]] bool is_listed(const pb::Placement& placement) const final;
   [[nodiscard]] bool drops_successor(const pb::Placement& placement) const final;
   void on_record_lost() final { remove_room(); }
+  void on_pending_position_changed(uint32_t sequence, Tick tick) final {
+    handle_.set_pending_position({sequence, tick});
+  }
   void adopt_announcements(ByteSpan bytes);
 
   MixerContext& context_;
@@ -71,6 +79,7 @@ class HostedRoom : public RoomLog::Owner, public std::enable_shared_from_this<Ho
   RoomHandle handle_;
   const std::shared_ptr<RoomLog> log_;
   protocol::Epoch epoch_ = 0;
+  uint32_t table_seat_count_ = count_table_seats(get_state());
   bool is_removed_ = false;
 };
 

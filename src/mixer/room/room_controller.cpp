@@ -39,6 +39,7 @@ void RoomController::on_record_changed(const pb::Placement& previous_placement) 
   get_handle().publish_record(get_record(), get_tick_at(get_room_time()));
   on_replaced(placement);
   if (is_removed()) return;
+  shrink_table_seats();
   seats_.update_reservation(placement);
   // The writer of a record passes it on, even if a successor is mixing already.
   if (protocol::get_primary_id(placement.epoch()) != get_own_id()) return;
