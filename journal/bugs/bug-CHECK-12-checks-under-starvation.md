@@ -45,3 +45,5 @@ All 3,772,341 frames were saved and read back. `exactly_once` (6,037,926 cases),
 **Wrong guesses** about the step forward: a step of the host's wall clock, and a preemption between two readings of the clock.
 
 No test reproduces an overload, so it is reported with the results of the runs, and has no row in the known issues.
+
+The mixes of the old segment have since been reproduced in the simulator, as [WRONG-229](bug-WRONG-229-stalled-primary-mixes-ended-segment.md).

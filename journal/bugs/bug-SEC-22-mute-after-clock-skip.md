@@ -27,3 +27,6 @@ the user is in the room. The command then applies to the live mix, the seat and 
 **Wrong guess.** The wait first ended only at a media packet. An app that sent only HTTP requests could then control the song and not be removed. Any join or command of the user now ends it.
 
 **Tests.** `WallClockTest`, `FormerClockTest`, and `models/former_clock.pml` with 6 planted faults.
+
+**Still open.** The limit above is listed as a known issue again, because a run that is alive does know its position. `WallClockTest.MuteAfterASecondJoinRefusesLaterFramesOfTheFirstRun` is the expected failure.
+The remaining design is the fourth option for runs that have the value, and today's answer for those that lack it. It changes the upload request, the spool and both clients, and has not been built.
