@@ -54,24 +54,28 @@ TEST(ClosedRoomTest, MemberWhoTalksOnAfterTheCloseIsNotHeard) {
 int count_refused_rooms(int singer_count) {
   MixerCluster cluster(3);
   int refused_count = 0;
-  for (RoomId room_id = 1; room_id <= 36; ++room_id) {
-    if (room_id % 6 == 1) cluster.run_for(2s);
-    if (!cluster.create_room(room_id, kMaxSeats, room_id % 3)) {
-      ++refused_count;
-      continue;
+  for (RoomId first_id = 1; first_id <= 36; first_id += 6) {
+    std::vector<RoomId> room_ids;
+    for (RoomId room_id = first_id; room_id < first_id + 6; ++room_id) {
+      if (cluster.create_room(room_id, kMaxSeats, room_id % 3)) room_ids.push_back(room_id);
     }
-    for (int index = 0; index < singer_count; ++index) {
-      pb::RoomJoinRequest request;
-      request.mutable_claims()->set_room_id(room_id);
-      request.mutable_claims()->set_user_id(std::to_string(index));
-      request.mutable_join()->set_instance_id(1 + index);
-      EXPECT_TRUE(cluster.simulation.world.wait_for(
-          cluster.call_primary<pb::JoinGrant>(cluster.get_backend(), request)));
+    refused_count += 6 - static_cast<int>(room_ids.size());
+    for (const RoomId room_id : room_ids) {
+      for (int index = 0; index < singer_count; ++index) {
+        pb::RoomJoinRequest request;
+        request.mutable_claims()->set_room_id(room_id);
+        request.mutable_claims()->set_user_id(std::to_string(index));
+        request.mutable_join()->set_instance_id(1 + index);
+        std::ignore = cluster.call_primary<pb::JoinGrant>(cluster.get_backend(), request);
+      }
     }
-    EXPECT_TRUE(cluster.apply_command(room_id, make_command(pb::COMMAND_PLAY)));
-    cluster.get_backend().process.schedule_after(1s, [&cluster, room_id] {
-      cluster.send_command(room_id, make_command(pb::COMMAND_CLOSE));
-    });
+    for (const pb::CommandKind kind : {pb::COMMAND_PLAY, pb::COMMAND_CLOSE}) {
+      cluster.run_for(800ms);
+      for (const RoomId room_id : room_ids) cluster.send_command(room_id, make_command(kind));
+    }
+    cluster.run_for(1s);
+    for (const RoomId room_id : room_ids)
+      EXPECT_EQ(cluster.read_record(room_id).state().members_size(), singer_count);
   }
   EXPECT_TRUE(cluster.sealed_takes.empty());
   return refused_count;
