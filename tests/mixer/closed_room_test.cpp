@@ -65,6 +65,7 @@ int count_refused_rooms(int singer_count) {
         pb::RoomJoinRequest request;
         request.mutable_claims()->set_room_id(room_id);
         request.mutable_claims()->set_user_id(std::to_string(index));
+        request.mutable_claims()->set_role(pb::ROLE_SINGER);
         request.mutable_join()->set_instance_id(1 + index);
         std::ignore = cluster.call_primary<pb::JoinGrant>(cluster.get_backend(), request);
       }

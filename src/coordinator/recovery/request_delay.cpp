@@ -29,12 +29,16 @@ RoomTimeEstimate RequestDelayCorrector::correct_estimate(const pb::RoomRecord& r
   // The origins were read at this room time or a later one.
   const WallTime reading_time = WallTime(coordinator_origin_ms * 1ms) + protocol::kInitialRoomTime;
   if (estimate.room_time_ns == 0 || reading_time < steady_start_time_) return estimate;
-  // The later origin gives the smaller correction, so one wrong clock cannot advance the room's.
-  const WallTime origin(std::max(mixer_origin_ms, coordinator_origin_ms) * 1ms);
-  const Duration delay = base_wall_time_ - (base_time_ - estimate.received_at) - origin -
-                         Duration(estimate.room_time_ns);
-  if (delay > Duration() && delay <= mixer::kMaxRequestDelay)
-    estimate.room_time_ns += delay.count();
+  // The estimate moves only as far as both origins agree, so that one wrong clock cannot move it.
+  const WallTime arrival_time = base_wall_time_ - (base_time_ - estimate.received_at);
+  const auto [early_origin_ms, late_origin_ms] =
+      std::minmax(mixer_origin_ms, coordinator_origin_ms);
+  const Duration room_time(estimate.room_time_ns);
+  const Duration corrected_time =
+      std::clamp<Duration>(room_time, arrival_time - WallTime(late_origin_ms * 1ms),
+                           arrival_time - WallTime(early_origin_ms * 1ms));
+  if (std::chrono::abs(corrected_time - room_time) <= mixer::kMaxRequestDelay)
+    estimate.room_time_ns = corrected_time.count();
   return estimate;
 }
 

@@ -44,6 +44,7 @@ class RequestDelayTest : public testing::Test {
 TEST_F(RequestDelayTest, DelayedEstimateIsCorrectedAndAStaleOneIsNot) {
   create_room();
   EXPECT_EQ(measure_error_ms(1s), 0);
+  EXPECT_EQ(measure_error_ms(-20ms), 0);
   EXPECT_EQ(measure_error_ms(25s), -25'000);
 }
 
