@@ -60,13 +60,12 @@ TEST_F(AdmissionTest, SeatsOfRoomsThatHaveLostTheirMixersAreKept) {
   const uint32_t lost_seat_count = offer_rooms(200);
   for (const char* node_id : {"mixer-0", "mixer-1", "mixer-2"}) restart_mixer(node_id);
   world.run_for(1s);
-  // The sweep places no room within 5 s.
-  uint32_t seat_count = lost_seat_count;
-  for (int round = 0; round < 3; ++round) seat_count += offer_rooms(1);
-  EXPECT_GT(seat_count, lost_seat_count);
-  seat_count += offer_rooms(200);
-  // Each coordinator knows only its own offers.
-  EXPECT_LE(seat_count, 240);
+  api::NewRoom room;
+  room.set_seat_count(kMaxSeats);
+  // These requests end before the sweep places a lost room.
+  for (int index = 0; index < 30; ++index) std::ignore = world.wait_for(client.create_room(room));
+  EXPECT_LE(lost_seat_count + count_reserved_seats(), 240);
+  EXPECT_GT(lost_seat_count + count_reserved_seats(), 240 - kMaxSeats);
 }
 
 TEST_F(AdmissionTest, UnequalMixersFillInProportion) {
