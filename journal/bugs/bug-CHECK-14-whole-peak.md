@@ -15,6 +15,16 @@ The load generator fell 2.2 s behind and gave up, so each of the 673,795 acknowl
 
 [CHECK-12](bug-CHECK-12-checks-under-starvation.md#reproduced-with-every-violation-classified) classifies the `seek_position` violations of a second overload. `alignment` passed in both, so its one violation is still unexplained.
 
-**Next.** Run a fifth with its rooms arriving in 12 s, which is the whole peak's rate, and keep the history of each room that has a violation. No test shows this.
+**The harness now reads the takes of such a run itself** ([CHECK-331](bug-CHECK-331-overloaded-run-reads-no-take.md)). Measured, one run each of `reference.toml` with seed 440201, two mixers and a killed one, all on three busy cores:
+
+| Overload | The load generator | Acknowledged frames | Lost or unread |
+|---|---|---|---|
+| 397 rooms arrive in 12 s; commands take up to 20 s | Kept up | 1,232,610 | 0 |
+| 570 rooms, an eighth with the audio path; saves take up to 271 s, and half of the frames are never acknowledged | Stopped for 3 s after five minutes, so it gave up | 760,583 | 0 |
+| 631 rooms; saves take 37 s at the median, and no take finishes during the load | Stopped for 3 s after two minutes, so it gave up | 1,710,008 | 0 |
+
+The last two also failed `alignment`, 82,213 and 42,831 times. In the one example of each that was examined, the singer had reduced its bitrate, which destroys markers (CHECK-11).
+
+**Next.** The frames of the whole peak can no longer be examined. Run a fifth with its rooms arriving in 12 s, which is the whole peak's rate, and fetch `violating-rooms/`.
 
 No test reproduces what is left, so it is reported with the results of the runs, and has no row in the known issues.

@@ -27,8 +27,21 @@ No time limit applies to a take without a quorum, or to admission without a coor
 
 **Cost.** About 35 more simulated runs in CI.
 
-**What remains.** `alignment` cannot locate a marker in speaker output next to a time stretch or after a concealed
-frame, and a weak marker can pass for one frame. With taps, `timeliness` cannot see a constant delay of the mixer.
-`MutatedHistory.ExpectedFailureCheck3...` plant an offset of 25 ms and a delay of 6 ms there, and show that the checker catches both elsewhere. The
+**Stretched output.** `alignment` skipped each frame of speaker output within two frames of a stretch, or after a concealed one. The checker now judges every marker, and the audit does too.
+The probe takes each frame's stretch from the client's report, joins the frame's start and end again, drops repeated periods, and measures the resampling rate without the stretch. A false report moves the marker, and so is caught.
+Simulated, on the same two histories with jitter, stalls and 4% loss:
+
+| Markers found | Before | Now |
+|---|---|---|
+| In a lengthened frame | 643 of 652 | All |
+| In a shortened frame | 238 of 845 | About 740 |
+| After a concealed frame, without a stretch | All 1,327, not judged | All, judged |
+
+Shortening can remove all but 7.5 ms of a frame, which is too little for a marker of 16 carriers. So a marker may be absent from that one frame. It cannot be two in a row, because a client shortens at most every fifth.
+`StretchedOutput` plants a backing track that is not stretched with the voices, and a voice that is 17 ms late in lengthened and in shortened frames. `MutatedHistory.MisalignedOutputNextToAModifiedFrame` was an expected failure.
+The history's format is now version 9, because a marker's offset no longer includes the stretch.
+
+**What remains.** A weak marker can pass for one frame. With taps, `timeliness` cannot see a constant delay of the mixer:
+`MutatedHistory.ConstantDelayOfATappedMixer` plants one of 6 ms. The
 regression for seed 31000243 still shortens its store outages. The full seed had a gap of 305 ms at 992 s, which is
 [MISS-61](bug-MISS-61-standby-clock-drift.md).
