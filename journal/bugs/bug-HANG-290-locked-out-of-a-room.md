@@ -6,8 +6,8 @@
 
 **Cause.** The page recognised a dead ticket by the text of the error. No seat was kept for a host.
 
-**Fix.** Every join uses [a new ticket](../guest-identity.md) with the same user id. In a room that only hosts control, other guests do not get the last seat while a hosts' invitation is valid and no host is seated.
+**Fix.** Every join uses [a new ticket](../guest-identity.md) with the same user id.
 
-**Cost.** Such a room seats one guest fewer while its host is away.
+**Open.** The host's lockout. A seat that was reserved for a host [refused guests although no host came](bug-MISS-402-reserved-seat-refuses-guests.md), and was removed. A fix needs the room's record to say that a host has been seated.
 
-**Tests.** `tests/browser/room_page_guest_test.js`; `InvitationRulesTest.LastSeatIsReservedForAnInvitedHostOfARoomThatOnlyHostsControl`
+**Tests.** `tests/browser/room_page_guest_test.js`; `InvitationRulesTest.OnlyHostReturnsToARoomThatGuestsHaveFilled` (expected failure)

@@ -108,6 +108,20 @@ async function checkOwnMuteOutlastsReloadAndUnmuteByHost(room) {
   await room.recordTake(page, () => waitForText(page, "#microphone-state", "being recorded"));
 }
 
+async function checkOwnMuteEndsWithoutCoordinator(room) {
+  const page = await room.joinInNewTab("Ana");
+  await waitForText(page, "#microphone-state", "Your microphone is on.");
+  let commandCount = 0;
+  await room.profile.route("**/v1/member/commands", (route) => {
+    ++commandCount;
+    return route.abort();
+  });
+  await clickButton(page, "Mute me");
+  await waitUntil(() => commandCount > 0);
+  await clickButton(page, "Unmute me");
+  await waitForText(page, "#microphone-state", "Your microphone is on.");
+}
+
 async function checkMuteByHostOutlastsAnotherName(room) {
   const firstTab = await room.joinInNewTab("Ana");
   const userId = await getOwnUserId(firstTab);
@@ -118,6 +132,7 @@ async function checkMuteByHostOutlastsAnotherName(room) {
     (await room.listMembers()).map((member) => [member.user_id, member.name, member.is_muted]),
     [[userId, "Bea", true]],
   );
+  await waitForText(page, "#guest-id", `${userId} (Ana, Bea)`);
   await clickButton(page, "Unmute me");
   await waitForText(page, "[role=alert]", "The host has muted you.");
   await room.sendCommand("set_muted", { user_id: userId, flag: false });
@@ -234,6 +249,7 @@ test("guests on the room page", async (t) => {
   const fixture = await BrowserFixture.start(t);
   for (const check of [
     checkOwnMuteOutlastsReloadAndUnmuteByHost,
+    checkOwnMuteEndsWithoutCoordinator,
     checkMuteByHostOutlastsAnotherName,
     checkTabsKeepEachOthersIdsAndLinks,
     checkNewLinkKeepsIdAndRecordings,

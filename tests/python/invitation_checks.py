@@ -80,6 +80,9 @@ def check_guests(test: unittest.TestCase, cluster: Cluster) -> None:
     renewal = {"name": "Ana", "previous_tickets": ["forged", backend_ticket, guest["ticket"]]}
     test.assertEqual(call_api("create_guest", renewal, bearer=link["token"])["user_id"],
                      guest["user_id"])
+    renewal = {"name": "Ana", "previous_tickets": [host["ticket"]]}
+    test.assertNotEqual(call_api("create_guest", renewal, bearer=link["token"])["user_id"],
+                        host["user_id"])
     renewal = {"name": "Ana", "previous_tickets": [guest["ticket"]] * 17}
     test.assertEqual(call_operation("create_guest", renewal, link["token"]).status, 400)
 

@@ -19,6 +19,16 @@ function listVisitsOfRole(link) {
 }
 
 /**
+ * A muted user id continues under another name, and its erasure covers the recordings of each.
+ * @param {string | undefined} names Separated by commas.
+ * @param {string} name
+ */
+function appendName(names, name) {
+  if (!names) return name;
+  return `, ${names}, `.includes(`, ${name}, `) ? names : `${names}, ${name}`;
+}
+
+/**
  * @param {InvitationLink} link
  * @param {string} name
  * @param {Guest} guest
@@ -35,7 +45,10 @@ function recordTicket(link, name, guest) {
     role: link.role,
     name,
     guest,
-    namesByUserId: { ...earlier?.namesByUserId, [guest.user_id]: name },
+    namesByUserId: {
+      ...earlier?.namesByUserId,
+      [guest.user_id]: appendName(earlier?.namesByUserId?.[guest.user_id], name),
+    },
     takes: (earlier?.takes ?? []).map((take) =>
       take.sharePath ? take : { ticket: earlier?.guest?.ticket, ...take },
     ),

@@ -82,17 +82,27 @@ export class MuteControl {
       });
   }
 
+  /** @param {string} userId */
+  async #clearRoomMute(userId) {
+    await this.#pendingAnnouncement;
+    await this.#client.setMemberMuted(userId, false);
+    this.#retryTimeMs = 0;
+  }
+
   async #unmute() {
+    const self = findSelf(this.#client.getStatus());
+    if (!self?.isMuted) {
+      // Only the device is muted, so the unmute does not wait for a coordinator.
+      this.#setSelfMuted(false);
+      // The status may not show a recent announcement yet.
+      if (self && (this.#pendingAnnouncement || performance.now() < this.#retryTimeMs))
+        this.#clearRoomMute(self.userId).catch(console.warn);
+      return;
+    }
     this.#isUnmuting = true;
     try {
-      // The status may not show a recent announcement yet.
-      const isAnnounced = this.#pendingAnnouncement || performance.now() < this.#retryTimeMs;
-      await this.#pendingAnnouncement;
-      const self = findSelf(this.#client.getStatus());
-      if (self && (self.isMuted || isAnnounced))
-        await this.#client.setMemberMuted(self.userId, false);
+      await this.#clearRoomMute(self.userId);
       this.#setSelfMuted(false);
-      this.#retryTimeMs = 0;
     } finally {
       this.#isUnmuting = false;
     }

@@ -119,7 +119,7 @@ ApiReply InvitationApi::create_guest(ApiRequest request) {
   const std::vector<pb::TicketClaims> previous_tickets = parse_previous_tickets(
       authenticator_, *body, request.room_id, environment_.scheduler.get_wall_time());
   const pb::TicketClaims* continued =
-      mixer::find_continued_ticket(*record, previous_tickets, body->name());
+      mixer::find_continued_ticket(*record, previous_tickets, body->name(), invitation.role());
   pb::TicketClaims claims;
   claims.set_room_id(request.room_id);
   claims.set_user_id(continued != nullptr ? continued->user_id()

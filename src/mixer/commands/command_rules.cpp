@@ -36,6 +36,15 @@ Error make_invalid(std::string message) {
   return {ErrorCode::kInvalidArgument, std::move(message)};
 }
 
+/// Returns the member whose seat `claims` may use, or null. A guest's ticket uses only a seat of
+/// its own role.
+const pb::Member* find_ticket_member(const pb::RoomRecord& record, const pb::TicketClaims& claims) {
+  const pb::Member* member = protocol::find_member(record.state(), claims.user_id());
+  const bool has_other_role =
+      member != nullptr && claims.invitation_id() != 0 && member->role() != claims.role();
+  return has_other_role ? nullptr : member;
+}
+
 Status check_permission(const pb::RoomRecord& record, const pb::RoomCommandRequest& request,
                         const pb::Command& command) {
   const pb::TicketClaims& issuer = request.issuer();
@@ -48,7 +57,8 @@ Status check_permission(const pb::RoomRecord& record, const pb::RoomCommandReque
       request.instance_id() != member->instance_id()) {
     return is_own_leave ? make_conflict(kReplacedMessage) : make_denial(kReplacedMessage);
   }
-  if (!is_own_leave && member == nullptr) return make_denial(kUnseatedMessage);
+  if (!is_own_leave && find_ticket_member(record, issuer) == nullptr)
+    return make_denial(kUnseatedMessage);
   if (command.kind() == pb::COMMAND_INVITE && command.new_invitation().role() == pb::ROLE_HOST)
     return make_denial("only the backend may invite a host");
   if (command.kind() == pb::COMMAND_INVITE || command.kind() == pb::COMMAND_REVOKE_INVITATION ||
@@ -322,7 +332,7 @@ Status check_ticket(const pb::RoomRecord& record, const pb::TicketClaims& claims
 
 Status check_seated_member(const pb::RoomRecord& record, const pb::TicketClaims& claims) {
   if (Status status = check_ticket(record, claims); !status) return status;
-  if (protocol::find_member(record.state(), claims.user_id()) != nullptr) return {};
+  if (find_ticket_member(record, claims) != nullptr) return {};
   return make_denial(kUnseatedMessage);
 }
 
@@ -385,7 +395,6 @@ Result<pb::RoomEvent> decide_join(const pb::RoomRecord& record,
   if (const Status status = check_instance(record, claims, request.join()); !status)
     return status.error();
   if (const Status status = check_guest_join(record, request); !status) return status.error();
-  if (const Status status = check_host_seat(record, request); !status) return status.error();
   if (const Status status = check_singer_limits(record, request); !status) return status.error();
 
   Result<pb::Member> member =

@@ -3,7 +3,6 @@
 #include <fmt/core.h>
 
 #include <algorithm>
-#include <utility>
 
 #include "mixer/commands/command_rules.h"
 #include "mixer/commands/former_instances.h"
@@ -88,7 +87,7 @@ Status check_guest_join(const pb::RoomRecord& record, const pb::RoomJoinRequest&
   const pb::TicketClaims& claims = request.claims();
   if (claims.invitation_id() == 0 ||
       is_invitation_valid(record, claims.invitation_id(), request.coordinator_unix_ms()) ||
-      protocol::find_member(record.state(), claims.user_id()) != nullptr)
+      get_guest_invitation_id(record, claims.user_id()) == claims.invitation_id())
     return {};
   const auto* timed_out = find_timed_out_instance(record, claims.user_id());
   if (timed_out != nullptr && timed_out->has_outlasted_invitation() &&
@@ -97,39 +96,20 @@ Status check_guest_join(const pb::RoomRecord& record, const pb::RoomJoinRequest&
   return Error{ErrorCode::kPermissionDenied, "the ticket's invitation has expired or was revoked"};
 }
 
-Status check_host_seat(const pb::RoomRecord& record, const pb::RoomJoinRequest& request) {
-  const pb::RoomState& state = record.state();
-  const pb::TicketClaims& claims = request.claims();
-  const auto invites_host = [&](const pb::Invitation& invitation) {
-    return invitation.role() == pb::ROLE_HOST &&
-           request.coordinator_unix_ms() < invitation.expires_unix_ms();
-  };
-  const bool takes_last_seat =
-      protocol::find_member(state, claims.user_id()) == nullptr &&
-      std::cmp_equal(state.members_size() + 1, state.settings().seat_count());
-  const bool needs_host =
-      state.settings().only_hosts_command() &&
-      std::ranges::count(state.members(), pb::ROLE_HOST, &pb::Member::role) == 0 &&
-      std::ranges::any_of(record.invitations(), invites_host);
-  if (!takes_last_seat || !needs_host || claims.invitation_id() == 0 ||
-      claims.role() == pb::ROLE_HOST)
-    return {};
-  return Error{
-      ErrorCode::kConflict,
-      fmt::format("{} seats of the room are taken, and the last one is reserved for a host",
-                  state.members_size())};
-}
-
 const pb::TicketClaims* find_continued_ticket(const pb::RoomRecord& record,
                                               std::span<const pb::TicketClaims> previous_tickets,
-                                              const std::string& name) {
+                                              const std::string& name, pb::Role role) {
+  const pb::TicketClaims* muted_ticket = nullptr;
+  const pb::TicketClaims* same_name_ticket = nullptr;
   for (const pb::TicketClaims& ticket : previous_tickets) {
-    if (is_restricted(record, ticket.user_id())) return &ticket;
+    if (ticket.role() != role) continue;
+    const bool is_muted = has_imposed_mute(record, ticket.user_id());
+    if (is_muted && muted_ticket == nullptr) muted_ticket = &ticket;
+    if (ticket.name() != name) continue;
+    if (is_muted || check_seated_member(record, ticket)) return &ticket;
+    if (same_name_ticket == nullptr && check_ticket(record, ticket)) same_name_ticket = &ticket;
   }
-  for (const pb::TicketClaims& ticket : previous_tickets) {
-    if (ticket.name() == name && check_ticket(record, ticket)) return &ticket;
-  }
-  return nullptr;
+  return muted_ticket != nullptr ? muted_ticket : same_name_ticket;
 }
 
 void update_invitations(pb::RoomRecord& record, const pb::RoomEvent& event) {

@@ -25,20 +25,16 @@ Status check_inviter(const pb::RoomRecord& record, const pb::TicketClaims& issue
 /// For COMMAND_INVITE, COMMAND_REVOKE_INVITATION and COMMAND_REMOVE.
 Status check_invitation_state(const pb::RoomRecord& record, const pb::Command& command);
 
-/// A guest whose invitation has ended keeps the seat that the guest had then, but gets no new one.
+/// A guest whose invitation has ended keeps the seat that it gave, but gets no other.
 /// If that seat times out, only the run that held it can resume.
 Status check_guest_join(const pb::RoomRecord& record, const pb::RoomJoinRequest& request);
 
-/// In a room that only hosts control, no other guest gets the last seat while a host who could come
-/// by an invitation has none. Nobody in a full room could otherwise play, or make room for a host.
-Status check_host_seat(const pb::RoomRecord& record, const pb::RoomJoinRequest& request);
-
-/// Returns the one of a guest's `previous_tickets` whose user id a new ticket for `name` keeps, or
-/// null. A host's mute or gain is bound to the user id, so a restricted user keeps it under any
-/// name.
+/// Returns the one of a guest's `previous_tickets` whose user id a new ticket for `name` and `role`
+/// keeps, or null. All tickets of a user id have one role, because they share its seat. A host's
+/// mute is bound to the user id, so a muted user keeps it under any name that has no seat.
 const pb::TicketClaims* find_continued_ticket(const pb::RoomRecord& record,
                                               std::span<const pb::TicketClaims> previous_tickets,
-                                              const std::string& name);
+                                              const std::string& name, pb::Role role);
 
 /// Call it before the event is applied to the record's state.
 void update_invitations(pb::RoomRecord& record, const pb::RoomEvent& event);

@@ -1,6 +1,7 @@
 #include "mixer/commands/invitations.h"
 
 #include "mixer/commands/test_record.h"
+#include "tests/known_issue.h"
 
 namespace cuckoo::mixer {
 namespace {
@@ -57,6 +58,11 @@ class InvitationRulesTest : public RecordTest {
     return apply_decision(decide_join(record, request));
   }
 
+  [[nodiscard]] const pb::TicketClaims* find_singer_ticket(
+      std::span<const pb::TicketClaims> tickets, const std::string& name) const {
+    return find_continued_ticket(record, tickets, name, pb::ROLE_SINGER);
+  }
+
   uint64_t last_instance_id = 100;
   Duration wall_clock_step{};
 };
@@ -89,33 +95,75 @@ TEST_F(InvitationRulesTest, OnlyTheRunThatWasSeatedAtTheRevocationResumesAfterAT
   }
 }
 
-TEST_F(InvitationRulesTest, LastSeatIsReservedForAnInvitedHostOfARoomThatOnlyHostsControl) {
-  record.mutable_state()->mutable_settings()->set_only_hosts_command(true);
-  const uint32_t host_id = create_invitation(pb::ROLE_HOST)->sequence();
+TEST_F(InvitationRulesTest, TicketOfAnEndedInvitationDoesNotUseTheSeatOfAnother) {
+  const pb::TicketClaims host = make_guest("eve", create_invitation(pb::ROLE_HOST)->sequence());
   const uint32_t id = create_invitation(pb::ROLE_SINGER)->sequence();
-  ASSERT_TRUE(join_guest(make_guest("first", id)) && join_guest(make_guest("second", id)));
-  EXPECT_TRUE(join_guest(make_guest("third", id)).has_error(ErrorCode::kConflict));
-  EXPECT_TRUE(join_guest(make_guest("second", id)));
-  ASSERT_TRUE(join_guest(make_guest("host", host_id)) && send_command(pb::COMMAND_REMOVE, "first"));
-  EXPECT_TRUE(join_guest(make_guest("third", id)));
-  ASSERT_TRUE(send_command(pb::COMMAND_REMOVE, "host") && revoke_invitation(host_id));
-  EXPECT_TRUE(join_guest(make_guest("fourth", id)));
+  const pb::TicketClaims singer = make_guest("eve", create_invitation(pb::ROLE_SINGER)->sequence());
+  ASSERT_TRUE(revoke_invitation(host.invitation_id()) && revoke_invitation(singer.invitation_id()));
+  ASSERT_TRUE(join_guest(make_guest("eve", id)) && join_guest(make_guest("ana", id)));
+  EXPECT_TRUE(submit_request(make_request(pb::COMMAND_REMOVE, "ana"), host)
+                  .has_error(ErrorCode::kPermissionDenied));
+  EXPECT_TRUE(check_seated_member(record, host).has_error(ErrorCode::kPermissionDenied));
+  EXPECT_TRUE(join_guest(host).has_error(ErrorCode::kPermissionDenied));
+  EXPECT_TRUE(join_guest(singer).has_error(ErrorCode::kPermissionDenied));
 }
 
-TEST_F(InvitationRulesTest, NewTicketContinuesARestrictedUserOrOneWithTheSameName) {
+TEST_F(InvitationRulesTest, NewTicketContinuesNoUserOfAnotherRole) {
+  std::vector tickets{make_guest("eve", create_invitation(pb::ROLE_HOST)->sequence())};
+  tickets[0].set_name("Eve");
+  ASSERT_TRUE(join_guest(tickets[0]) && send_command(pb::COMMAND_SET_MUTED, "eve", true));
+  EXPECT_EQ(find_continued_ticket(record, tickets, "Eve", pb::ROLE_HOST), tickets.data());
+  EXPECT_EQ(find_continued_ticket(record, tickets, "Eve", pb::ROLE_SINGER), nullptr);
+}
+
+TEST_F(InvitationRulesTest, SingersGetEverySeatWhileNoHostComes) {
+  record.mutable_state()->mutable_settings()->set_only_hosts_command(true);
+  ASSERT_TRUE(create_invitation(pb::ROLE_HOST));
+  const uint32_t id = create_invitation(pb::ROLE_SINGER)->sequence();
+  for (const char* user_id : {"first", "second", "third"})
+    EXPECT_TRUE(join_guest(make_guest(user_id, id))) << user_id;
+}
+
+TEST_F(InvitationRulesTest, OnlyHostReturnsToARoomThatGuestsHaveFilled) {
+  record.mutable_state()->mutable_settings()->set_only_hosts_command(true);
+  const pb::TicketClaims host = make_guest("host", create_invitation(pb::ROLE_HOST)->sequence());
+  const uint32_t id = create_invitation(pb::ROLE_SINGER)->sequence();
+  ASSERT_TRUE(join_guest(make_guest("first", id)) && join_guest(make_guest("second", id)));
+  ASSERT_TRUE(join_guest(host) && send_command(pb::COMMAND_LEAVE, "host"));
+  const bool is_full = static_cast<bool>(join_guest(make_guest("third", id)));
+  const bool has_host_joined = static_cast<bool>(join_guest(host));
+  EXPECT_KNOWN_ISSUE("HANG-290", EXPECT_TRUE(has_host_joined) << "is_full: " << is_full);
+}
+
+TEST_F(InvitationRulesTest, RestrictionOfAnotherUserDoesNotTakeASeatedGuestsUserId) {
   const uint32_t id = create_invitation(pb::ROLE_SINGER)->sequence();
   std::vector tickets{make_guest("first", id), make_guest("second", id)};
   tickets[0].set_name("Ana");
   tickets[1].set_name("Ben");
   ASSERT_TRUE(join_guest(tickets[0]) && join_guest(tickets[1]));
-  EXPECT_EQ(find_continued_ticket(record, tickets, "Ben"), &tickets[1]);
-  EXPECT_EQ(find_continued_ticket(record, tickets, "Cy"), nullptr);
+  ASSERT_TRUE(send_command(pb::COMMAND_SET_GAIN, "first"));
+  EXPECT_EQ(find_singer_ticket(tickets, "Ben"), &tickets[1]);
+  EXPECT_EQ(find_singer_ticket(tickets, "Cy"), nullptr);
+  ASSERT_TRUE(send_command(pb::COMMAND_SET_MUTED, "first", true));
+  EXPECT_EQ(find_singer_ticket(tickets, "Ben"), &tickets[1]);
+  ASSERT_TRUE(send_command(pb::COMMAND_LEAVE, "second"));
+  EXPECT_EQ(find_singer_ticket(tickets, "Ben"), tickets.data());
+}
+
+TEST_F(InvitationRulesTest, NewTicketContinuesAMutedUserOrOneWithTheSameName) {
+  const uint32_t id = create_invitation(pb::ROLE_SINGER)->sequence();
+  std::vector tickets{make_guest("first", id), make_guest("second", id)};
+  tickets[0].set_name("Ana");
+  tickets[1].set_name("Ben");
+  ASSERT_TRUE(join_guest(tickets[0]) && join_guest(tickets[1]));
+  EXPECT_EQ(find_singer_ticket(tickets, "Ben"), &tickets[1]);
+  EXPECT_EQ(find_singer_ticket(tickets, "Cy"), nullptr);
   ASSERT_TRUE(send_command(pb::COMMAND_REMOVE, "first"));
-  EXPECT_EQ(find_continued_ticket(record, tickets, "Ana"), nullptr);
+  EXPECT_EQ(find_singer_ticket(tickets, "Ana"), nullptr);
   ASSERT_TRUE(send_command(pb::COMMAND_SET_MUTED, "second", true));
-  EXPECT_EQ(find_continued_ticket(record, tickets, "Cy"), &tickets[1]);
+  EXPECT_EQ(find_singer_ticket(tickets, "Cy"), &tickets[1]);
   ASSERT_TRUE(send_command(pb::COMMAND_REMOVE, "second"));
-  EXPECT_EQ(find_continued_ticket(record, tickets, "Ana"), &tickets[1]);
+  EXPECT_EQ(find_singer_ticket(tickets, "Ana"), &tickets[1]);
 }
 
 TEST_F(InvitationRulesTest, InvitationsFollowAForwardStepOfTheWallClocks) {

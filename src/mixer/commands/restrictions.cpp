@@ -47,6 +47,10 @@ bool is_restricted(const pb::RoomRecord& record, const std::string& user_id) {
          record.restrictions().end();
 }
 
+bool has_imposed_mute(const pb::RoomRecord& record, const std::string& user_id) {
+  return get_restriction(record, user_id).is_muted();
+}
+
 void record_restriction(pb::RoomRecord& record, const pb::RoomEvent& event) {
   const pb::Command& command = event.command();
   Restriction restriction = get_restriction(record, command.user_id());

@@ -16,6 +16,8 @@ Status check_restriction_count(const pb::RoomRecord& record, const pb::Command& 
 
 [[nodiscard]] bool is_restricted(const pb::RoomRecord& record, const std::string& user_id);
 
+[[nodiscard]] bool has_imposed_mute(const pb::RoomRecord& record, const std::string& user_id);
+
 /// Requires event.is_imposed().
 void record_restriction(pb::RoomRecord& record, const pb::RoomEvent& event);
 
