@@ -55,7 +55,7 @@ ArchiveGuard::ArchiveGuard(Environment environment, store::TakeCatalog& catalog,
       versioning_checks_(environment.scheduler, [this] { return bucket_->check_settings(); }),
       needs_registration_(has_archive),
       is_usable_(!has_archive) {
-  if (bucket_ && !has_archive_) check_periodically();
+  if (!has_archive_) check_periodically();
 }
 
 Future<Result<objects::ObjectStore::Response>> ArchiveGuard::GuardedStore::send_request(
@@ -124,6 +124,13 @@ Future<Result<pb::ObjectStoreRecord>> ArchiveGuard::adopt_bucket(BucketRegistrat
   if (status && bucket_id.empty() && has_archive_)
     status = co_await bucket_->check_settings(kArchivePrefix);
   if (!status) co_return to_unavailable(status.error());
+  // The cluster has no other bucket, so reads and deletions need no write to this one, which can be
+  // full or read-only. Writes still wait for the claim.
+  if (!has_archive_ && registration.record.id().empty() && record_.claim_id() == 0) {
+    record_.set_id(bucket_id);
+    initial_claim_id_ = 0;
+    is_identity_confirmed_ = true;
+  }
   if (bucket_id.empty()) {
     bucket_id = fmt::format("{:016x}", environment_.random());
     status = co_await bucket_->put_object_if_absent(kIdentityKey, encode_identity(bucket_id));
@@ -256,11 +263,19 @@ Future<Status> ArchiveGuard::check_bucket_if_due() {
 }
 
 Detached ArchiveGuard::check_periodically() {
+  // The first check needs etcd, so it must not be left to the first read or removal.
+  co_await environment_.scheduler.sleep_for(0s);
+  std::ignore = identity_checks_.join_next_run();
   bool was_empty = false;
   for (Duration delay = 1s;; delay = kDueCheckInterval) {
     co_await environment_.scheduler.sleep_for(delay);
+    if (!bucket_) {
+      const Status status = co_await require_identity();
+      if (status) co_return;
+      continue;
+    }
     // Nothing depends on an empty bucket until a coordinator writes to it, which registers it.
-    if (record_.id().empty() && !is_other_record_in_map() && is_usable_) {
+    if (record_.id().empty() && !is_other_record_in_map() && is_usable_ && is_identity_confirmed_) {
       if (was_empty) continue;
       const Result<bool> is_used = co_await has_object("");
       was_empty = is_used && !*is_used;
@@ -296,10 +311,10 @@ bool ArchiveGuard::is_other_record_in_map() const {
 Future<Status> ArchiveGuard::confirm_identity() {
   Status status = co_await require_identity();
   if (!status) co_return status;
+  const std::string former_id = record_.id();
   const Result<std::string> bucket_id = co_await id_reads_.join_next_run();
   if (!bucket_id) co_return bucket_id.error();
   if (*bucket_id == record_.id() && !is_other_record_in_map()) co_return Status();
-  const std::string former_id = record_.id();
   status = co_await identity_checks_.join_next_run();
   // The caller's requests can have gone to another bucket although the right one is back.
   if (status && *bucket_id != record_.id() && !(former_id.empty() && bucket_id->empty()))

@@ -114,6 +114,7 @@ Detached Archiver::compare_with_bucket() {
         fmt::format("{} {}", guard_.get_record().adoption_id(), options_.location));
     // Each cause of a failure is logged where it arises, and the next pass repeats the rest.
     std::ignore = co_await comparison_.compare_groups(bucket_name, shares_.list_own_groups());
+    std::ignore = co_await comparison_.repeat_comparison(shares_.list_own_groups());
   }
 }
 

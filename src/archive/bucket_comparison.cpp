@@ -12,6 +12,9 @@ const std::string kComparisonKey = cluster::kKeyPrefix + "archive_comparison";
 constexpr size_t kGroupsPerListing = 32;
 /// Leaves most of the archiver's requests to new takes.
 constexpr size_t kComparisonConcurrency = 32;
+constexpr Duration kRepetitionInterval = 24h;
+/// Per call of repeat_comparison(), which the archiver makes at most once a second.
+constexpr size_t kMaxRepeatedTakeCount = 20;
 
 }  // namespace
 
@@ -39,14 +42,14 @@ Future<Status> BucketComparison::synchronize_progress() {
   co_return Status();
 }
 
-Future<> BucketComparison::list_takes(std::vector<uint32_t> groups) {
+Future<BucketComparison::TakesByGroup> BucketComparison::list_takes(std::vector<uint32_t> groups) {
   const store::MapPointer map = catalog_.get_map();
   std::map<std::string, pb::ListArchiveQueueRequest> requests;
   for (const uint32_t group_index : groups) {
     for (const store::StoreIndex index : store::get_replicas(map->groups(group_index)))
       requests[map->stores(index).address()].add_groups(group_index);
   }
-  std::map<uint32_t, std::set<TakeId>> takes;
+  TakesByGroup takes;
   std::map<uint32_t, size_t> answer_counts;
   const auto list_store = [&](std::string address,
                               pb::ListArchiveQueueRequest request) -> Future<> {
@@ -67,11 +70,12 @@ Future<> BucketComparison::list_takes(std::vector<uint32_t> groups) {
   listings.reserve(requests.size());
   for (const auto& [address, request] : requests) listings.push_back(list_store(address, request));
   for (Future<>& listing : listings) co_await listing;
+  TakesByGroup quorum_takes;
   for (const auto& [group_index, answer_count] : answer_counts) {
     if (answer_count >= store::kWriteQuorum)
-      pending_takes_[group_index] = std::move(takes[group_index]);
+      quorum_takes[group_index] = std::move(takes[group_index]);
   }
-  co_return Unit();
+  co_return quorum_takes;
 }
 
 Future<Status> BucketComparison::copy_pending_takes(uint32_t group_index) {
@@ -88,6 +92,8 @@ Future<Status> BucketComparison::copy_pending_takes(uint32_t group_index) {
   if (!pending_ids.empty()) co_return status;
   pending_takes_.erase(group_index);
   compared_groups_.set(group_index);
+  repetition_times_[group_index] =
+      catalog_.get_environment().scheduler.get_wall_time() + kRepetitionInterval;
   co_return status;
 }
 
@@ -109,12 +115,47 @@ Future<Status> BucketComparison::compare_groups(std::string bucket_name,
     groups.erase(groups.begin(), batch_end);
     std::vector<uint32_t> unlisted_groups = batch;
     std::erase_if(unlisted_groups, [&](uint32_t index) { return pending_takes_.contains(index); });
-    co_await list_takes(std::move(unlisted_groups));
+    TakesByGroup listed_takes = co_await list_takes(std::move(unlisted_groups));
+    pending_takes_.merge(listed_takes);
     for (const uint32_t group_index : batch) {
       if (pending_takes_.contains(group_index)) status = co_await copy_pending_takes(group_index);
       if (!status) co_return status;
     }
   }
+}
+
+Future<Status> BucketComparison::repeat_comparison(std::vector<uint32_t> groups) {
+  const Environment environment = catalog_.get_environment();
+  const WallTime now = environment.scheduler.get_wall_time();
+  std::erase_if(groups, [&](uint32_t index) {
+    return !compared_groups_[index] || now < repetition_times_[index];
+  });
+  // The first group is random, so that frequent restarts leave none out.
+  if (!groups.empty())
+    std::ranges::rotate(groups, groups.begin() + environment.random() % groups.size());
+  std::ranges::stable_sort(groups, {}, [&](uint32_t index) { return repetition_times_[index]; });
+  while (!groups.empty() && unvisited_takes_.size() < kMaxRepeatedTakeCount) {
+    const auto batch_end = groups.begin() + std::min(groups.size(), kGroupsPerListing);
+    const std::vector<uint32_t> batch(groups.begin(), batch_end);
+    groups.erase(groups.begin(), batch_end);
+    TakesByGroup listed_takes = co_await list_takes(batch);
+    for (auto& [group_index, take_ids] : listed_takes) {
+      unvisited_takes_.merge(take_ids);
+      repetition_times_[group_index] = now + kRepetitionInterval;
+    }
+  }
+  if (unvisited_takes_.empty()) unvisited_takes_.swap(failed_takes_);
+  std::vector<TakeId> take_ids;
+  while (!unvisited_takes_.empty() && take_ids.size() < kMaxRepeatedTakeCount)
+    take_ids.push_back(unvisited_takes_.extract(unvisited_takes_.begin()).value());
+  failed_takes_.insert(take_ids.begin(), take_ids.end());
+  const auto copy_entry = [&](size_t index) -> Future<Status> {
+    const Result<bool> is_copied = co_await copy_take_(take_ids[index]);
+    if (!is_copied) co_return is_copied.error();
+    if (*is_copied) failed_takes_.erase(take_ids[index]);
+    co_return Status();
+  };
+  co_return co_await store::run_concurrently(take_ids.size(), kComparisonConcurrency, copy_entry);
 }
 
 }  // namespace cuckoo::archive

@@ -3,6 +3,7 @@
 #include "archive/layout.h"
 #include "store/client/annotation_writes.h"
 #include "tests/archive/archive_cluster.h"
+#include "tests/known_issue.h"
 
 // The bucket is empty, another cluster's or a copy, or a coordinator lacks its settings.
 
@@ -181,10 +182,69 @@ TEST_P(ArchiveBucketChange, GivesTheNewBucketAllThatTheStoresHave) {
   EXPECT_THAT(cluster.find_objects("user-2"), IsEmpty());
   EXPECT_EQ(cluster.find_objects("/annotations-").size(), 1);
   EXPECT_EQ(cluster.restore_cluster()->describe_answers(take_ids), expected);
+}
 
-  // A restart with the same bucket compares nothing again.
+TEST(RepeatedComparison, CopiesEarlierTakesWhenArchivingResumes) {
+  ArchiveCluster cluster;
+  const std::vector<TakeId> take_ids{cluster.record_take(), cluster.record_take()};
+  cluster.start_coordinators({});
+  cluster.run_for(5s);
+  const std::string expected = cluster.restore_cluster()->describe_answers(take_ids);
+  cluster.stop_coordinators();
+  std::erase_if(cluster.bucket.objects, [](const auto& object) {
+    return object.first.starts_with("archive/t") || object.first.starts_with("archive/users/") ||
+           object.first.starts_with(kCopiesPrefix);
+  });
+  cluster.start_coordinators({});
+  cluster.run_for(10s);
+  EXPECT_EQ(cluster.verify_bucket()->intact_take_count, 2);
+  EXPECT_EQ(cluster.restore_cluster()->describe_answers(take_ids), expected);
+}
+
+TEST(RepeatedComparison, RepairsAnOlderBucketAtTheSameLocationAtAStartOrWithinADay) {
+  for (const bool restarts : {true, false}) {
+    SCOPED_TRACE(restarts);
+    ArchiveCluster cluster;
+    std::vector<TakeId> take_ids{cluster.record_take(), cluster.record_take()};
+    cluster.start_coordinators({});
+    cluster.run_for(5s);
+    const BucketObjects backup = cluster.bucket.objects;
+    take_ids.push_back(cluster.record_take());
+    ASSERT_TRUE(cluster.wait_for(cluster.get_client().delete_take(take_ids[1])));
+    ASSERT_TRUE(cluster.wait_for(cluster.get_client().erase_user("user-2")));
+    cluster.run_for(15s);
+    const std::string expected = cluster.restore_cluster()->describe_answers(take_ids);
+
+    cluster.bucket.objects = backup;
+    if (restarts) {
+      cluster.start_coordinators({});
+    } else {
+      cluster.advance_coordinator_clocks(24h);
+    }
+    cluster.run_for(10s);
+    EXPECT_THAT(cluster.find_objects("user-2"), IsEmpty());
+    EXPECT_EQ(cluster.restore_cluster()->describe_answers(take_ids), expected);
+  }
+}
+
+TEST(RepeatedComparison, VisitsEachTakeOnceAndAtMostTwentyASecond) {
+  ArchiveCluster cluster;
+  constexpr size_t kTakeCount = 70;
+  for (size_t count = 0; count < kTakeCount; ++count) cluster.record_take(2);
+  cluster.start_coordinator(0, {});
+  cluster.run_for(15s);
+  std::erase_if(cluster.bucket.objects,
+                [](const auto& object) { return object.first.starts_with(kCopiesPrefix); });
+  cluster.start_coordinator(0, {});
+  size_t visited_count = 0;
+  for (int second = 0; second < 15; ++second) {
+    cluster.run_for(1s);
+    const size_t previous_count =
+        std::exchange(visited_count, cluster.find_objects(kCopiesPrefix).size());
+    EXPECT_LE(visited_count - previous_count, 20);
+  }
+  EXPECT_EQ(visited_count, kTakeCount);
   cluster.bucket.request_counts.clear();
-  cluster.start_coordinators({.location = "second"});
   cluster.run_for(10s);
   EXPECT_FALSE(cluster.bucket.request_counts.contains(simulator::Bucket::Request::Kind::kList));
 }
@@ -245,6 +305,57 @@ TEST(ArchiveGuardTest, RegistersTheSongsOfAnEarlierRelease) {
   cluster.run_for(10s);
   EXPECT_EQ(cluster.get_map()->object_store().id(),
             *parse_archive_id(cluster.bucket.objects.at(kIdentityKey)));
+}
+
+TEST(ArchiveGuardTest, TheFirstReadAndRemovalWithAnEmptyBucketOrNoneNeedNoEtcd) {
+  for (const bool has_object_store : {false, true}) {
+    SCOPED_TRACE(has_object_store);
+    ArchiveCluster cluster;
+    disconnect_archive_reader(cluster);
+    PlainCoordinator plain(cluster, has_object_store);
+    cluster.run_for(500ms);
+    cluster.simulation.network.add_partition({"plain"}, {"etcd-0", "etcd-1", "etcd-2"});
+    cluster.run_for(70s);
+    EXPECT_TRUE(cluster.wait_for(plain.guard.confirm_removal()));
+    if (has_object_store) {
+      EXPECT_TRUE(cluster.wait_for(plain.guard.get_store()->list_objects("songs/")));
+    }
+  }
+}
+
+TEST(ArchiveGuardTest, AFullBucketOfAnEarlierReleaseAllowsReadsAndRemovals) {
+  ArchiveCluster cluster(1, {}, {{"songs/a", "a"}, {"songs/b", "b"}});
+  disconnect_archive_reader(cluster);
+  using Request = simulator::Bucket::Request;
+  cluster.bucket.request_hook = [](const Request& request) -> Status {
+    if (request.kind != Request::Kind::kPut && request.kind != Request::Kind::kPutIfAbsent)
+      return {};
+    return Error{ErrorCode::kUnavailable, "no space left on device"};
+  };
+  PlainCoordinator plain(cluster);
+  objects::ObjectStore& store = *plain.guard.get_store();
+  EXPECT_TRUE(cluster.wait_for(store.get_object("songs/a")));
+  EXPECT_TRUE(cluster.wait_for(store.delete_object("songs/a")));
+  EXPECT_TRUE(cluster.wait_for(store.get_object("songs/a")).has_error(ErrorCode::kNotFound));
+  EXPECT_TRUE(cluster.wait_for(plain.guard.confirm_removal()));
+  cluster.run_for(10s);
+  EXPECT_FALSE(plain.guard.is_usable());
+  EXPECT_FALSE(cluster.get_map()->has_object_store());
+
+  cluster.bucket.request_hook = nullptr;
+  cluster.run_for(10s);
+  EXPECT_TRUE(plain.guard.is_usable());
+  EXPECT_NE(cluster.get_map()->object_store().claim_id(), 0);
+}
+
+TEST(ArchiveGuardTest, TheFirstSongNeedsNoQuorumOfStores) {
+  ArchiveCluster cluster;
+  disconnect_archive_reader(cluster);
+  PlainCoordinator plain(cluster);
+  cluster.run_for(2s);
+  for (const size_t index : {0, 1}) cluster.kill_store(index);
+  const Status status = cluster.wait_for(plain.guard.get_store()->put_object("songs/a", "a"));
+  EXPECT_KNOWN_ISSUE("MISS-358", EXPECT_TRUE(status));
 }
 
 TEST(ArchiveGuardTest, ConfirmsNoRemovalThatCannotReachTheArchive) {

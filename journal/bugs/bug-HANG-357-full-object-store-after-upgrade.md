@@ -1,0 +1,11 @@
+# HANG-357: after the upgrade, a full object store refuses reads and deletions
+
+**Found by.** A test of the guard with real processes. The guard caused it.
+
+**Symptom.** In a cluster without `archive`, songs got 503, and deletions and erasures 504, so nothing could be deleted to make room.
+
+**Cause.** Every request waited for the registration, which writes the identity and a claim.
+
+**Fix.** While the cluster has no record and no take has moved, reads and deletions use the bucket that the guard is about to register. Only writes wait for the claim. The alert fires until the registration succeeds.
+
+**Tests.** `ArchiveGuardTest.AFullBucketOfAnEarlierReleaseAllowsReadsAndRemovals`.
