@@ -239,6 +239,8 @@ Future<Result<std::vector<std::string>>> SongLibrary::list_additions(std::string
 Future<Status> SongLibrary::delete_song(std::string song_id) {
   const Result<pb::SongEntry> entry = co_await get_entry(song_id);
   const bool is_absent = entry.has_error(ErrorCode::kNotFound);
+  // A full object store refuses the note, and the deletion is what frees its space.
+  std::vector<std::string> names_without_note;
   if (!is_absent) {
     Result<std::vector<std::string>> names = std::vector<std::string>();
     if (entry) {
@@ -252,12 +254,19 @@ Future<Status> SongLibrary::delete_song(std::string song_id) {
     for (const std::string& name : *names) {
       const Status status =
           co_await store_.put_object(make_song_key(kSongDeletionPrefix, name), "");
-      if (!status) co_return make_uncommitted_song_error(status.error());
+      if (!status) names_without_note.push_back(name);
     }
     const Status status = co_await store_.delete_object(make_song_key(kSongEntryPrefix, song_id));
     if (!status) co_return status;
   }
-  const Result<size_t> finished_count = co_await finish_deletions(song_id);
+  Result<size_t> finished_count = size_t{0};
+  for (const std::string& name : names_without_note) {
+    const Status status = co_await delete_parts(name);
+    if (status) continue;
+    finished_count = status.error();
+    std::ignore = co_await store_.put_object(make_song_key(kSongDeletionPrefix, name), "");
+  }
+  if (finished_count) finished_count = co_await finish_deletions(song_id);
   if (!finished_count) {
     co_return Error{ErrorCode::kUnknownOutcome, "the song is deleted, but its files can remain: " +
                                                     finished_count.error().message};

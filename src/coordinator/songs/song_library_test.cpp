@@ -137,7 +137,11 @@ TEST_F(SongLibraryTest, ADeletionIsUnavailableOnlyWithoutEffectAndARetryFinishes
     };
     const Status status = cluster.wait_for(library.delete_song(song_id));
     bucket.request_hook = nullptr;
-    if (status) break;
+    if (status) {
+      EXPECT_THAT(bucket.objects, testing::IsEmpty()) << number;
+      if (request_count < number) break;
+      continue;
+    }
     if (status.has_error(ErrorCode::kUnavailable)) {
       EXPECT_EQ(get_song()->lyrics().lines_size(), 1) << number;
       EXPECT_EQ(count_damaged_songs(), 0);
@@ -148,6 +152,15 @@ TEST_F(SongLibraryTest, ADeletionIsUnavailableOnlyWithoutEffectAndARetryFinishes
     EXPECT_TRUE(cluster.wait_for(library.delete_song(song_id)));
     EXPECT_THAT(bucket.objects, testing::IsEmpty()) << number;
   }
+}
+
+TEST_F(SongLibraryTest, ADeletionNeedsNoFreeSpace) {
+  ASSERT_TRUE(add_song_with_lyrics("Song"));
+  bucket.request_hook = [](const Request& request) {
+    return request.kind == Request::Kind::kPut ? Error{ErrorCode::kUnavailable, "full"} : Status();
+  };
+  EXPECT_TRUE(cluster.wait_for(library.delete_song(song_id)));
+  EXPECT_THAT(bucket.objects, testing::IsEmpty());
 }
 
 TEST_F(SongLibraryTest, DamageToAnyObjectIsFoundAndNeverServed) {
