@@ -54,6 +54,8 @@ One file per design decision: the problem, every option with its numbers, and th
 - [Where a store keeps its chunks](take-store-disk.md)
 - [When a replica may be trusted](take-store-trust.md)
 - [A restarted store never skips a replica](take-store-quorum-without-exceptions.md)
+- [An unchecked disk does not vote](take-store-unchecked-disks.md)
+- [An erasure is recorded by its user](erasure-by-subject.md)
 - [Revisions of a take](take-revisions.md)
 - [A store's CPU and memory](take-store-cost.md)
 - [A store's cost must not follow its history](take-store-history.md)
@@ -65,11 +67,14 @@ One file per design decision: the problem, every option with its numbers, and th
 - [The spool says what it does not know](spool-unknown-outcome.md)
 - [Late upload](late-upload.md)
 - [Refusing a frame without stalling its client](refused-frames.md)
+- [Only a final fact refuses a frame](final-refusals.md)
+- [Audio that was not captured](missed-audio.md)
 - [Reading audio files](audio-files.md)
 - [The client in WebAssembly](browser-build.md)
 - [The browser's transport](browser-transport.md)
 - [Keeping a browser's voice on the beat](browser-beat.md)
 - [Invitations and the room page](invitations.md)
+- [Who a guest is](guest-identity.md)
 
 ## Control plane
 
@@ -89,6 +94,9 @@ One file per design decision: the problem, every option with its numbers, and th
 ## Archive and sharing
 
 - [Moving takes to object storage](archive.md)
+- [One guard before the object store](archive-guard.md)
+- [A saved mix is decided once](saved-mix-decisions.md)
+- [A song commits by its entry](song-commits.md)
 - [The archive and old disks](archive-old-disks.md)
 - [The archive's CPU and throughput](archive-cost.md)
 - [Downloads must not delay admission](downloads.md)
