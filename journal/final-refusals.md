@@ -32,7 +32,7 @@ One proof per take suffices, because a window closes only with a fence on two st
 - A proof is appended only as the next window of those that the stores know. Otherwise it could hide an earlier window, or be taken for a later state.
 - A stored fence above the proof's number means that a command may have closed the window at an unknown tick. The upload then waits.
 - A proof has the cluster and the incarnation of its room. A later erasure of the user refuses it, and another cluster ignores it.
-- The longest proof fits in a datagram beside the longest mix (`CaptureProofTest`).
+- A play's proof lists only the singers of that moment. The first version listed the take's present ones, of whom a late standby can have 64. The longest proof fits in a datagram beside the longest mix (`CaptureProofTest`).
 
 **Wrong guess.** The first version treated a description that a mixer sealed after losing etcd as not final either. That made every singer who was muted while offline wait for a week after a plain loss of etcd. Such a description is final, and a proof still extends it.
 

@@ -23,9 +23,6 @@ std::vector<protocol::CapturePermit> list_permits(const pb::RoomRecord& record,
   return permits;
 }
 
-/// For the members to hear of a close. A song also plays on until its announced stop.
-constexpr Tick kCloseNoticeTicks = 1s / kFrameDuration;
-
 }  // namespace
 
 RoomHandle::RoomHandle(const MixerContext& context, ThreadHandle& thread,
@@ -41,7 +38,7 @@ RoomHandle::RoomHandle(const MixerContext& context, ThreadHandle& thread,
   thread_.post_task([room = room_](MixThread& thread, Time) { thread.add_room(*room); });
 }
 
-void RoomHandle::publish_record(const pb::RoomRecord& record, Tick current_tick) {
+void RoomHandle::publish_record(const pb::RoomRecord& record) {
   const pb::RoomState& state = record.state();
   const auto is_new_erasure = [this](const pb::RoomEvent& event) {
     return event.has_erasure() && event.sequence() > announcements_.get_last_sequence();
@@ -60,11 +57,7 @@ void RoomHandle::publish_record(const pb::RoomRecord& record, Tick current_tick)
   view->sequence = state.sequence();
   view->epoch = state.placement().epoch();
   view->codec_profile = state.settings().codec_profile();
-  if (state.is_closed()) {
-    closed_tick_ = std::min(closed_tick_, std::max(current_tick + kCloseNoticeTicks,
-                                                   state.segments().rbegin()->start_tick()));
-  }
-  view->closed_tick = closed_tick_;
+  if (state.is_closed()) view->closed_tick = state.segments().rbegin()->start_tick();
   view->announcements = announcements_;
   view->timeline = protocol::make_timeline(state);
   for (const pb::Member& member : state.members()) {

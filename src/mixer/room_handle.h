@@ -12,7 +12,7 @@ class RoomHandle {
   RoomHandle(const MixerContext& context, ThreadHandle& thread, const pb::RoomState& state,
              Time clock_origin);
 
-  void publish_record(const pb::RoomRecord& record, Tick current_tick);
+  void publish_record(const pb::RoomRecord& record);
   void raise_epoch(protocol::Epoch epoch);
   void record_waiting_command(Time timeout_time);
   void set_pending_position(PendingPosition position);
@@ -49,8 +49,6 @@ class RoomHandle {
   ThreadHandle& thread_;
   std::shared_ptr<MixRoom> room_;
   protocol::AnnouncementLog announcements_;
-  /// As in RoomView.
-  Tick closed_tick_ = UINT32_MAX;
   /// What the writer thread has.
   std::shared_ptr<const UserIds> user_ids_ = std::make_shared<UserIds>();
   std::array<Handshake, kMaxSeats> handshakes_;

@@ -22,8 +22,10 @@ std::string sign_capture_proof(const Key& secret, const pb::TakeDescription& tak
                                std::string_view user_id) {
   pb::CaptureProof proof;
   for (const pb::Participant& participant : take.participants()) {
-    if (participant.windows().empty() || (!user_id.empty() && participant.user_id() != user_id))
-      continue;
+    if (participant.windows().empty()) continue;
+    const bool has_window_of_play =
+        participant.windows_size() == 1 && participant.windows(0).first_tick() == 0;
+    if (user_id.empty() ? !has_window_of_play : participant.user_id() != user_id) continue;
     pb::CaptureProof::Singer& singer = *proof.add_singers();
     singer.set_member_id(participant.member_id());
     *singer.mutable_window() = *participant.windows().rbegin();

@@ -11,8 +11,9 @@
 
 namespace cuckoo::protocol {
 
-/// Covers the participant with `user_id`, or all if that is empty. Returns an empty string if none
-/// of them has a capture window.
+/// Covers the participant with `user_id`, or if that is empty, those whose only capture window
+/// began with the take, who are at most kMaxSeats. Returns an empty string if none of them has a
+/// window.
 std::string sign_capture_proof(const Key& secret, const pb::TakeDescription& take,
                                std::string_view user_id);
 

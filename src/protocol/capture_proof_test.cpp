@@ -11,7 +11,7 @@ namespace {
 
 constexpr Key kProofSecret{7};
 
-/// Every field has its longest encoding.
+/// Every field has its longest encoding. A new standby announces the play from such a record.
 pb::RoomRecord make_record_with_full_take() {
   pb::RoomRecord record;
   pb::TakeDescription& take = *record.add_open_takes();
@@ -31,11 +31,15 @@ pb::RoomRecord make_record_with_full_take() {
     segment.set_start_frame_index(kMaxFrameIndex);
     segment.set_left_frame_index(kMaxFrameIndex);
   }
-  for (size_t index = 0; index < kMaxSeats; ++index) {
+  for (size_t index = 0; index < 64; ++index) {
     pb::Participant& participant = *take.add_participants();
     participant.set_member_id(UINT32_MAX - index);
     participant.set_user_id(std::string(kMaxUserIdBytes, static_cast<char>('a' + index)));
-    participant.add_windows()->set_instance_id(index + 1);
+    participant.set_fence_number(1);
+    pb::CaptureWindow& window = *participant.add_windows();
+    window.set_instance_id(index + 1);
+    window.set_first_tick(index < kMaxSeats ? 0 : UINT32_MAX - 1);
+    window.set_end_tick(UINT32_MAX);
   }
   return record;
 }

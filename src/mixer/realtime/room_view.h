@@ -35,7 +35,7 @@ struct RoomView {
   protocol::Epoch epoch = 0;
   /// What the room has paid for.
   pb::CodecProfile codec_profile = pb::CODEC_PROFILE_STANDARD;
-  /// From this tick on, the room is closed, and no voice is mixed.
+  /// In a closed room, the start of the last segment, which is talk.
   Tick closed_tick = UINT32_MAX;
   Timeline timeline;
   std::array<Seat, kMaxSeats> seats;

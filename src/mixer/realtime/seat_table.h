@@ -17,6 +17,8 @@ struct alignas(64) RoomSeat {
   protocol::ClientReport report;
   /// The channel's statistics when the room last stopped recording.
   SeatStatistics take_statistics;
+  /// The frames that were mixed after the room's close. A new session does not reset it.
+  uint32_t closed_frame_count = 0;
   /// Keeps one member's relayed announcements from filling the notice queue.
   TokenBucket relay_limit{20, 5};
   /// The same for its handshakes.

@@ -42,6 +42,14 @@ void update_mixing_state(RoomContext& room, Time now) {
   }
 }
 
+/// Each member is heard for one more second in all, which covers its way to learn of the close.
+bool admit_frame_after_close(Tick tick, RoomSeat& seat) {
+  constexpr uint32_t kMaxClosedFrameCount = 1s / kFrameDuration;
+  if (seat.closed_frame_count == kMaxClosedFrameCount) return false;
+  seat.closed_frame_count += seat.session->get_live_frame(tick).tick == tick ? 1 : 0;
+  return true;
+}
+
 void skip_late_ticks(RoomContext& room, Tick tick_count) {
   room.schedule.skip_ticks(tick_count);
   for (const RoomSeat& seat : room.table.seats)
@@ -109,8 +117,8 @@ size_t TickMixer::fill_jobs(RoomContext& room, Time now,
     }
     engine::MemberJob& job = jobs[job_count++];
     seat.channel.prepare_job(codec_profile, *seat.session, job);
-    if (!announced.get_audible_seats().contains(index) || tick >= room.get_view().closed_tick)
-      continue;
+    if (!announced.get_audible_seats().contains(index)) continue;
+    if (tick >= room.get_view().closed_tick && !admit_frame_after_close(tick, seat)) continue;
     const MemberSession::LiveFrame& frame = seat.session->get_live_frame(tick);
     if (frame.tick == tick && frame.stamp.segment > announced.get_timeline_sequence())
       missed_segment_ = std::min(missed_segment_.value_or(UINT32_MAX), frame.stamp.segment);

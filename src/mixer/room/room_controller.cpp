@@ -14,7 +14,7 @@ constexpr Duration kFirstStandbyTimeout = 3s;
 
 void RoomController::start_as_standby(const pb::SyncRoomRequest& request) {
   timeout_proposer_.import_timers(request);
-  get_handle().publish_record(get_record(), get_tick_at(get_room_time()));
+  get_handle().publish_record(get_record());
   set_epoch(get_state().placement().epoch());
   run_maintenance();
 }
@@ -36,7 +36,7 @@ Future<Result<pb::RoomState>> RoomController::start_as_primary(protocol::Epoch e
 
 void RoomController::on_record_changed(const pb::Placement& previous_placement) {
   const pb::Placement& placement = get_state().placement();
-  get_handle().publish_record(get_record(), get_tick_at(get_room_time()));
+  get_handle().publish_record(get_record());
   on_replaced(placement);
   if (is_removed()) return;
   shrink_table_seats();
