@@ -25,8 +25,10 @@ class AcceptingChannel final : public UploadChannel {
 TEST(ThreadedReleasedSpoolTest, ASpoolOfRelease020IsUploadedWhole) {
   const auto directory = platform::create_temporary_directory();
   ASSERT_TRUE(directory);
-  std::filesystem::copy("tests/client/fixtures/spools-0.2.0/native", **directory,
-                        std::filesystem::copy_options::recursive);
+  // The subdirectory's name selects its volatile files in /dev/shm, so each run needs its own.
+  const std::string subdirectory_name = "spool-v1-" + (*directory)->filename().string();
+  std::filesystem::copy("tests/client/fixtures/spools-0.2.0/native/spool-v1-hQbUJm",
+                        **directory / subdirectory_name);
   platform::EventLoop loop;
   SeededRandom random(1);
   AcceptingChannel channel;

@@ -86,6 +86,7 @@ Future<> FenceKeeper::write_fences(std::shared_ptr<Attempt> attempt, bool may_la
   attempt->status = {};
   pending_fences_.insert(fences.begin(), fences.end());
   std::vector<Future<Status>> writes;
+  writes.reserve(fences.size());
   // Only a committed seal makes a fence final.
   for (const TakeFence& fence : fences)
     writes.push_back(write_fence(fence, fence.number == store::kFinalFenceNumber));
