@@ -9,6 +9,7 @@
 **Fix.** All three reads fail at such a value, in the one class that decrypts. The coordinator's copy of the rooms then never loads, and what needs it gets 503.
 The event feed is the exception: it already tracked such keys, and tells a cursor with `conflict`, so that a lost secret does not stop it for good. An erasure now fails while it has one.
 
-**Cost.** A secret that is retired while a value still needs it stops the erasures of every coordinator, and for a room the lists too, until it is accepted again or the key is deleted.
+**Cost.** A secret that is retired while a value still needs it stops the erasures of every coordinator, and for a room the lists too, and `/readyz`, until it is accepted again or the key is deleted.
+After a leak, `cuckoo cluster recover --force` ends that: a tester's script with that step added passes on real processes.
 
 **Tests.** `EncryptingStoreTest.ListingAndWatchFailAtAValueOfAnotherSecret` and `StoredEventsTest.EventsThatNoSecretDecryptsAreAConflictAndAreNotDeleted`.

@@ -93,8 +93,9 @@ class LyricsParser {
         times_ms.push_back(*time_ms);
       } else if (resembles_timestamp(tag->content)) {
         return make_tag_error(tag->content, "is not a time such as 01:23.45");
-      } else if (!times_ms.empty() || find_tagged_words(tag->content)) {
-        break;  // Text, such as "[Chorus]".
+      } else if (!times_ms.empty() || find_tagged_words(tag->content) ||
+                 (!line.starts_with('[') && tag->content.find(':') == std::string_view::npos)) {
+        break;  // Text, such as "[Chorus]" after a time, or a duet's part in full-width brackets.
       } else if (const Status status = parse_tag(tag->content); !status) {
         return status.error();
       }

@@ -60,6 +60,11 @@ TEST(LyricsTest, FindsATimeBehindInvisibleCharactersAndInJoinedFiles) {
             "1000 a|2000 b|3000 a|");
 }
 
+TEST(LyricsTest, KeepsACountInAndAPartInFullWidthBrackets) {
+  EXPECT_EQ(describe_lyrics("[0:01][1,2,3,4] go\n【合】一起唱"),
+            "1000 [1,2,3,4] go\n【合】一起唱|");
+}
+
 TEST(LyricsTest, KeepsBackgroundVocalsWithoutTheirMarker) {
   EXPECT_EQ(describe_lyrics("[0:01]a\n[bg:<0:02>b <0:03>c<0:04>]\n[0:05]d[BG: [0:06]e]\n"
                             "[0:07][bg:f]\n[v2: <0:08>g]\n[by:h]"),

@@ -153,7 +153,8 @@ std::optional<int64_t> parse_timestamp_ms(std::string_view text) {
 bool resembles_timestamp(std::string_view text) {
   const std::string time = normalize_timestamp(text);
   const size_t separator = time.find_first_of(":.,;'");
-  return separator != std::string::npos &&
+  // A count-in such as "1,2,3,4" has more fields than a time.
+  return separator != std::string::npos && std::ranges::count(time, ',') < 3 &&
          time.find_first_of(kDigits, separator) != std::string::npos &&
          time.find_first_not_of("0123456789:.,;'+-") == std::string::npos;
 }
