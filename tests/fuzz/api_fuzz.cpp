@@ -23,7 +23,8 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
     const std::string& segment = target->segments.at(0);
     CUCKOO_CHECK(api::parse_target("/" + api::percent_encode(segment))->segments.at(0) == segment);
   }
-  const std::string link = coordinator::remove_tracking_parameters(text);
+  const std::string link =
+      coordinator::remove_tracking_parameters(text, std::vector<std::string>{"take"});
   CUCKOO_CHECK(link.size() <= text.size());
   CUCKOO_CHECK(coordinator::has_link_token(link) == coordinator::has_link_token(text));
   if (const auto range = coordinator::parse_byte_range(text, 1000)) {

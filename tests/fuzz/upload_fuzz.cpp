@@ -31,7 +31,7 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   static_cast<void>(protocol::parse_declaration({data, size}));
   const Result<pb::UploadRequest> upload = protocol::parse_upload({data, size});
   if (!upload) return 0;
-  const auto plan = coordinator::plan_upload(make_fuzzed_take(), {}, *upload, WallTime());
+  const auto plan = coordinator::plan_upload(make_fuzzed_take(), {}, *upload, {});
   if (!plan) return 0;
   size_t frame_count = plan->addition.frames.size();
   for (const store::StemFrame& frame : plan->addition.frames) {

@@ -175,7 +175,7 @@ def test_restart_is_refused_while_a_retired_store_is_still_a_replica(cluster):
     for command in ("drain", "retire"):
         cluster.sandbox.check_command("cuckoo", "node", command, "store-2")
     assert not poll_until(lambda: is_restart_allowed(cluster, "store-0"), 3)
-    assert cluster.get_node_states()["store-2"] == "down"
+    assert "store-2" not in cluster.get_node_states()
 
 
 def test_restart_is_allowed_beside_a_stopped_store_without_groups(new_cluster):

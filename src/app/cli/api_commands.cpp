@@ -83,7 +83,8 @@ Result<api::Node> check_restart(const Result<api::ClusterStatus>& status,
     return Error{
         ErrorCode::kConflict,
         fmt::format("{} is {}, so a restart of {} would stop their placement groups", other.id(),
-                    is_serving ? "full or not verified" : api::format_enum(other.state()),
+                    is_serving ? "full, not verified or lacks a retired peer"
+                               : api::format_enum(other.state()),
                     node_id)};
   }
   return *node;

@@ -166,9 +166,7 @@ ApiReply ClusterApi::get_status() {
 std::map<std::string, pb::NodeRecord> ClusterApi::list_nodes() const {
   std::map<std::string, pb::NodeRecord> nodes = roster_.list_nodes();
   for (const pb::StoreStatus& store : store_statuses_) {
-    // A retired store is still missed until other stores have taken its groups.
-    if (nodes.contains(store.node_id()) ||
-        (!store.is_holder() && is_store_released(store_statuses_, store.node_id())))
+    if (nodes.contains(store.node_id()) || is_store_released(store_statuses_, store.node_id()))
       continue;
     pb::NodeRecord& node = nodes[store.node_id()];
     node.set_id(store.node_id());
@@ -201,9 +199,16 @@ ApiReply ClusterApi::report_status(Future<> refreshed, Time min_store_status_tim
   // An earlier value would be below one that another coordinator has reported.
   if (takeovers_.is_loaded() && guard.is_usable() && directory_.is_connected())
     status.set_takeover_count(takeovers_.get_count());
-  for (const auto& [node_id, record] : list_nodes()) {
+  const std::map<std::string, pb::NodeRecord> records = list_nodes();
+  // Its groups lack a replica until other stores have taken them.
+  const bool has_retired_holder = std::ranges::any_of(store_statuses_, [&](const auto& store) {
+    return store.is_holder() && !records.contains(store.node_id());
+  });
+  for (const auto& [node_id, record] : records) {
     const bool is_silent = silent_incarnations.contains(record.incarnation());
-    const pb::MixerLoad& load = (*status.add_nodes() = describe_node(record, is_silent)).load();
+    api::Node& node = *status.add_nodes() = describe_node(record, is_silent);
+    if (has_retired_holder && record.role() == pb::NODE_ROLE_STORE) node.set_blocks_restarts(true);
+    const pb::MixerLoad& load = node.load();
     status.set_seat_capacity(status.seat_capacity() + load.seat_capacity());
     status.set_reserved_seats(status.reserved_seats() + load.reserved_seats());
     status.set_member_count(status.member_count() + load.member_count());
