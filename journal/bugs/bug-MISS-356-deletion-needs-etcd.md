@@ -11,3 +11,5 @@
 **Cost.** Three reads of etcd and up to two requests to the bucket per start.
 
 **Tests.** `ArchiveGuardTest.TheFirstReadAndRemovalWithAnEmptyBucketOrNoneNeedNoEtcd`.
+
+**A second cause of the same 504.** An object store that was given up with `new` returned with a recovery of etcd, because a coordinator without one left the record in the placement map. It now clears the record and deletes the key, within 5 s. `ArchiveGuardTest.AnObjectStoreThatWasGivenUpDoesNotReturnWithARecovery` tests that.

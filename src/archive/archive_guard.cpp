@@ -181,6 +181,12 @@ Future<Status> ArchiveGuard::try_identity_check() {
   if (!initial_claim_id_) initial_claim_id_ = record.claim_id();
   if (registration && registration->is_replacement_requested) record.Clear();
   if (!bucket_) {
+    if (registration->is_replacement_requested) {
+      // The placement map loses the record too, because the request does not outlast etcd's data.
+      auto update = registration->plan_update(record, environment_.scheduler.get_wall_time());
+      const auto revision = co_await environment_.key_value_store.commit(std::move(*update));
+      if (!revision) co_return revision.error();
+    }
     record_ = record;
     is_identity_confirmed_ = true;
     co_return Status();
@@ -270,8 +276,8 @@ Detached ArchiveGuard::check_periodically() {
   for (Duration delay = 1s;; delay = kDueCheckInterval) {
     co_await environment_.scheduler.sleep_for(delay);
     if (!bucket_) {
-      const Status status = co_await require_identity();
-      if (status) co_return;
+      if (!is_identity_confirmed_ || !record_.id().empty() || is_other_record_in_map())
+        std::ignore = co_await identity_checks_.join_next_run();
       continue;
     }
     // Nothing depends on an empty bucket until a coordinator writes to it, which registers it.

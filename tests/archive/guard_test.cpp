@@ -358,6 +358,22 @@ TEST(ArchiveGuardTest, TheFirstSongNeedsNoQuorumOfStores) {
   EXPECT_KNOWN_ISSUE("MISS-358", EXPECT_TRUE(status));
 }
 
+TEST(ArchiveGuardTest, AnObjectStoreThatWasGivenUpDoesNotReturnWithARecovery) {
+  ArchiveCluster cluster;
+  disconnect_archive_reader(cluster);
+  std::optional<PlainCoordinator> plain(cluster);
+  ASSERT_TRUE(cluster.wait_for(plain->guard.get_store()->put_object("songs/a", "a")));
+  plain.emplace(cluster, false);
+  cluster.run_for(2s);
+  put_archive_key(cluster, "new");
+  cluster.run_for(15s);
+  EXPECT_EQ(cluster.simulation.etcd.get_key_space().get_entry("/cuckoo/v2/archive").revision, 0);
+  cluster.replace_etcd();
+  cluster.run_for(70s);
+  plain.emplace(cluster, false);
+  EXPECT_TRUE(cluster.wait_for(plain->guard.confirm_removal()));
+}
+
 TEST(ArchiveGuardTest, ConfirmsNoRemovalThatCannotReachTheArchive) {
   ArchiveCluster cluster;
   EXPECT_TRUE(cluster.wait_for(PlainCoordinator(cluster, false).guard.confirm_removal()));

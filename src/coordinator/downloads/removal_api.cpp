@@ -14,6 +14,18 @@ using store::CopyLocation;
 /// How long a request waits for the stores' purges, and for a rendition's writer to stop.
 constexpr Duration kPurgeTimeout = 1500ms;
 
+/// Makes the next erasure of each of the take's users wait for the CDN, although it will not find
+/// the take. Errors are ignored, because a deletion must need only the take's stores.
+Future<> reset_cdn_waits(store::StoreClient& store, CdnExpiry& cdn_expiry, TakeId take_id) {
+  const Result<pb::Manifest> manifest = co_await store.get_manifest(take_id);
+  if (!manifest) co_return Unit();
+  std::vector<Future<Result<bool>>> resets;
+  for (const pb::Participant& participant : manifest->description().participants())
+    resets.push_back(cdn_expiry.begin_erasure(participant.user_id()));
+  for (Future<Result<bool>>& reset : resets) std::ignore = co_await reset;
+  co_return Unit();
+}
+
 }  // namespace
 
 void RemovalApi::add_routes(ApiRouter& router) {
@@ -26,6 +38,8 @@ void RemovalApi::add_routes(ApiRouter& router) {
 }
 
 ApiReply RemovalApi::delete_take(ApiRequest request) {
+  if (cdn_expiry_.get_max_age() != 0s)
+    co_await reset_cdn_waits(store_, cdn_expiry_, request.take_id);
   Status status = co_await store_.delete_take(request.take_id);
   if (status.has_error(ErrorCode::kNotFound))
     status = co_await delete_missing_take(request.take_id);

@@ -1,4 +1,5 @@
 #include "coordinator/test_cluster.h"
+#include "tests/known_issue.h"
 #include "tests/store/store_cluster.h"
 
 namespace cuckoo::coordinator {
@@ -88,6 +89,31 @@ TEST_F(RemovalApiTest, ErasureIsIncompleteUntilTheCopiesOfACdnHaveExpired) {
     EXPECT_THAT(erase_user(), IsEmpty());
     EXPECT_THAT(erase_user(), IsEmpty());
   }
+}
+
+TEST_F(RemovalApiTest, TheDeletionOfALaterTakeRestartsTheWaitForACdn) {
+  start_coordinator(1min);
+  EXPECT_THAT(erase_user(), ElementsAre("cdn"));
+  cluster.run_for(2min);
+  EXPECT_THAT(erase_user(), IsEmpty());
+  EXPECT_EQ(send_request("DELETE", "/v1/takes/" + format_take_id(record_take())).status, 200);
+  EXPECT_THAT(erase_user(), ElementsAre("cdn"));
+  cluster.run_for(2min);
+  EXPECT_THAT(erase_user(), IsEmpty());
+}
+
+TEST_F(RemovalApiTest, ADeletionWithoutEtcdRestartsTheWaitForACdn) {
+  start_coordinator(1min);
+  EXPECT_THAT(erase_user(), ElementsAre("cdn"));
+  cluster.run_for(2min);
+  const TakeId take_id = record_take();
+  simulator::Network& network = cluster.simulation.network;
+  const auto partition = network.add_partition({"coordinator-0"}, {"etcd-0", "etcd-1", "etcd-2"});
+  EXPECT_EQ(send_request("DELETE", "/v1/takes/" + format_take_id(take_id)).status, 200);
+  network.heal_partition(partition);
+  cluster.run_for(15s);
+  const std::vector<std::string> locations = erase_user();
+  EXPECT_KNOWN_ISSUE("SEC-359", EXPECT_THAT(locations, ElementsAre("cdn")));
 }
 
 TEST_F(RemovalApiTest, AnInterruptedErasureRestartsTheWaitForACdn) {
