@@ -22,6 +22,8 @@ namespace {
 constexpr int kDeviceBlockSamples = 240;
 /// Counts calls of maintain_stream() and not time, because the whole process can be suspended.
 constexpr int kMaxPollsWithoutCallback = 100;
+/// After more, the sound server may be frozen, and closing its stream would block.
+constexpr int kMaxPollsForRestart = 10;
 constexpr Duration kTerminationTimeout = 2s;
 
 /// What the audio thread uses. It outlives the device if PortAudio does not terminate.
@@ -102,19 +104,28 @@ class PortAudioDevice final : public SoundDevice {
   }
 
   Status maintain_stream(Time now) override {
-    if (Pa_IsStreamActive(stream_) != 1)
-      return Error{ErrorCode::kUnavailable, "the sound device has stopped"};
     if (++state_->idle_poll_count > kMaxPollsWithoutCallback)
       return Error{ErrorCode::kUnavailable, "the sound device has delivered no audio for 10 s"};
+    // PortAudio also ends a stream if ALSA reports an underrun while it polls the device.
+    if (Pa_IsStreamActive(stream_) != 1) {
+      if (state_->idle_poll_count > kMaxPollsForRestart || !restart_stream())
+        return Error{ErrorCode::kUnavailable, "the sound device has stopped"};
+      log_warning("the sound device has stopped, and was opened again");
+      return {};
+    }
     if (!buffer_size_.record_underruns(now, state_->underrun_count.exchange(0))) return {};
     log_warning("the sound device has underruns, so its buffers grow to {:.0f} ms",
                 to_milliseconds(buffer_size_.get_duration()));
+    return restart_stream();
+  }
+
+ private:
+  Status restart_stream() {
     Pa_CloseStream(std::exchange(stream_, nullptr));
     state_->underrun_count = 0;
     return start_stream();
   }
 
- private:
   Status start_stream() {
     input_.suggestedLatency = output_.suggestedLatency = to_seconds(buffer_size_.get_duration());
     const PaError error =
