@@ -143,3 +143,15 @@ def test_erase_command_names_only_the_seat(sandbox, room):
     UploadingSinger(room, ERASED_USER)
     exit_status, output = sandbox.run_command("cuckoo", "user", "erase", ERASED_USER)
     assert exit_status != 0 and "seat" in output and room.id in output and "damaged" not in output
+
+
+def test_second_erasure_waits_for_the_cdn_copy_of_a_deleted_take(new_cluster):
+    new_cluster.settings["coordinator"]["cdn_max_age_s"] = 15
+    api = new_cluster.start().api
+    wait_until(lambda: api.call("DELETE", "/v1/users/ann")["is_complete"], "the first erasure")
+    path = f"/v1/takes/{new_cluster.create_room().record_take()['take_id']}"
+    token = api.call("POST", f"{path}/links", {})["token"]
+    response = api.get_final_response("GET", f"{path}/mix?revision=1&token={token}", token="")
+    assert "public" in response.headers["cache-control"]
+    api.call("DELETE", path)
+    assert not api.call("DELETE", "/v1/users/ann")["is_complete"]

@@ -99,17 +99,3 @@ def test_mute_gets_503_while_two_stores_are_silent(cluster, room):
     mute = {"kind": "set_muted", "user_id": "ann", "flag": True}
     for _ in range(10):
         assert cluster.api.send_request("POST", f"{room.path}/commands", mute).status == 503
-
-
-@pytest.mark.known_issue("SEC-339")
-def test_second_erasure_waits_for_the_cdn_copy_of_a_deleted_take(new_cluster):
-    new_cluster.settings["coordinator"]["cdn_max_age_s"] = 15
-    api = new_cluster.start().api
-    wait_until(lambda: api.call("DELETE", "/v1/users/ann")["is_complete"], "the first erasure")
-    path = f"/v1/takes/{new_cluster.create_room().record_take()['take_id']}"
-    token = api.call("POST", f"{path}/links", {})["token"]
-    response = api.get_final_response("GET", f"{path}/mix?revision=1&token={token}", token="")
-    if "public" not in response.headers["cache-control"]:
-        raise RuntimeError("the mix is not cacheable")
-    api.call("DELETE", path)
-    assert not api.call("DELETE", "/v1/users/ann")["is_complete"]
