@@ -7,8 +7,8 @@ A stem was complete if it had every frame that the app declared. An app that los
 
 ## Rule
 
-The network thread accounts for every tick of a seated singer: it has a frame, it is excused by a mute, or it is missed. `CaptureGaps` does that, for all three clients.
-Dropped frames, and any stretch of 1 s or more, count in the declaration's `missed_frame_count`.
+The network thread accounts for every tick of a seated singer: it has a frame, it is excused by a mute, or it is missed. `CaptureGaps` finds the ticks without input, and `MissedFrameFinder` those of them at which a frame is due, for all three clients.
+Dropped frames, and any stretch in which one take lacks 1 s or more, count in the declaration's `missed_frame_count`.
 
 | Option | Result |
 |---|---|
@@ -21,6 +21,7 @@ Dropped frames, and any stretch of 1 s or more, count in the declaration's `miss
 ## What it cannot know
 
 - A client counts by the commands that it has heard. One that is suspended while the song stops declares the time until it hears of the stop.
+- A client that loses its seat before it hears of a play declares no missed frame for that song.
 - A forward step of the room clock by 1 s or more skips positions that the singer then never sang. They count as missed.
 - The count can exceed the holes by the frames that were in the device when it stopped.
 - Stores of release 0.2.0 ignore the new fields, so upgrade the servers first.

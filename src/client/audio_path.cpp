@@ -6,6 +6,11 @@
 namespace cuckoo::client {
 namespace {
 
+constexpr MissedFrameFinder::Cause kQueueOverflow{
+    1, "the client's network thread did not run for 20 s"};
+constexpr MissedFrameFinder::Cause kDeviceOutage{
+    CaptureGaps::kMinOutageTicks, "the device delivered no microphone input for at least 1 s"};
+
 /// Replaces the mid channel in the first half of `output` by interleaved left and right samples.
 void decode_mid_side(std::span<const float> side, std::span<float> output) {
   for (size_t i = side.size(); i-- > 0;) {
@@ -79,9 +84,11 @@ bool AudioPath::queue_captured_frames(const Timing& timing) {
   bool has_captured = false;
   session::AudioReport audio_report;
   while (const auto report = singer_.capture_frame(timing, block_, audio_report)) {
+    if (!has_microphone_) continue;
+    const bool is_discarded = report->payload.empty();
     EncodedFrame* slot = encoded_frames_.get_free_slot();
     if (slot == nullptr) {
-      dropped_end_tick_ = report->tick + 1;
+      if (!is_discarded) dropped_end_tick_ = report->tick + 1;
       continue;
     }
     slot->report = *report;
@@ -89,7 +96,7 @@ bool AudioPath::queue_captured_frames(const Timing& timing) {
     slot->payload.set_bytes(report->payload);
     slot->reduced_payload.set_bytes(report->reduced_payload);
     encoded_frames_.push();
-    has_captured = true;
+    has_captured |= !is_discarded;
   }
   return has_captured;
 }
@@ -119,11 +126,13 @@ std::optional<Time> AudioPath::exchange_with(Client& client, Time now) {
   if (!std::exchange(has_capture_started_, true))
     capture_gaps_.skip_to(room_tick + (2 * kMaxDeviceLatency + session::kMaxLead) / kFrameDuration);
   const Tick dropped_end_tick = dropped_end_tick_;
-  const bool was_muted = has_recent_mute_.exchange(false) || is_muted_ || timing.is_muted;
+  const bool was_muted = has_recent_mute_.exchange(false) || is_muted_;
   for (; EncodedFrame* frame = encoded_frames_.get_front(); encoded_frames_.pop()) {
     declare_missed_frames(client, frame->report.tick, was_muted);
-    if (frame->report.ready_at > now) return frame->report.ready_at;
+    const bool is_discarded = frame->payload.get_bytes().empty();
+    if (!is_discarded && frame->report.ready_at > now) return frame->report.ready_at;
     capture_gaps_.skip_to(frame->report.tick + 1);
+    if (is_discarded) continue;
     sent_report_.lead = frame->audio_report.lead;
     sent_report_.drift_ppm = frame->audio_report.drift_ppm;
     client.get_session().set_audio_report(sent_report_);
@@ -136,13 +145,10 @@ std::optional<Time> AudioPath::exchange_with(Client& client, Time now) {
 }
 
 void AudioPath::declare_missed_frames(Client& client, Tick end_tick, bool was_muted) {
-  if (const Tick dropped_end_tick = dropped_end_tick_; dropped_end_tick <= end_tick) {
-    client.declare_missed_frames(capture_gaps_.take_ticks(dropped_end_tick),
-                                 "the client's network thread did not run for 20 s");
-  }
+  if (const Tick dropped_end_tick = dropped_end_tick_; dropped_end_tick <= end_tick)
+    client.record_capture_gap(capture_gaps_.take_ticks(dropped_end_tick), kQueueOverflow);
   if (was_muted) capture_gaps_.skip_to(end_tick);
-  client.declare_missed_frames(capture_gaps_.find_outage(end_tick),
-                               "the device delivered no microphone input for at least 1 s");
+  client.record_capture_gap(capture_gaps_.find_outage(end_tick), kDeviceOutage);
 }
 
 }  // namespace cuckoo::client

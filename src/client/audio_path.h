@@ -62,6 +62,7 @@ class AudioPath {
   struct EncodedFrame {
     CaptureReport report;
     session::AudioReport audio_report;
+    /// Empty if the device had input for the tick, and the frame was discarded.
     PayloadBuffer payload;
     PayloadBuffer reduced_payload;
   };

@@ -7,8 +7,8 @@
 
 namespace cuckoo::client {
 
-/// Finds the ticks without a frame that a singer has to declare as missed. Each tick is returned at
-/// most once.
+/// Finds the ticks without input, of which MissedFrameFinder selects those that a take lacks. Each
+/// tick is returned at most once.
 class CaptureGaps {
  public:
   /// A shorter dropout of the device is a plain hole in the stem.

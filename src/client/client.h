@@ -7,6 +7,7 @@
 #include "audio/song_clock/stall_allowance.h"
 #include "client/client_observer.h"
 #include "client/client_options.h"
+#include "client/missed_frame_finder.h"
 #include "client/timing.h"
 
 namespace cuckoo::client {
@@ -33,8 +34,8 @@ class Client final : private session::SessionObserver {
   session::Session& get_session() { return *session_; }
   [[nodiscard]] const Timing& get_timing() const { return timing_; }
   void submit_frame(const CaptureReport& frame);
-  /// Declares the frames of `ticks` that a take expects, and reports them with `cause`.
-  void declare_missed_frames(TickRange ticks, std::string_view cause);
+  /// Declares and reports the frames of `ticks` that a take expects, now or after a late event.
+  void record_capture_gap(TickRange ticks, const MissedFrameFinder::Cause& cause);
   [[nodiscard]] Time get_time() const { return scheduler_.now(); }
   /// Of Session::declare_unplayed_frame(), over all takes.
   [[nodiscard]] uint64_t get_unplayed_frame_count() const { return unplayed_frame_count_; }
@@ -63,6 +64,9 @@ class Client final : private session::SessionObserver {
   void on_spool_error(const Error& error) override { observer_.on_spool_error(error); }
   void on_ended(const Status& status) override;
 
+  /// Returns a stamp that is not recorded if no take expects a frame of `tick`.
+  [[nodiscard]] Stamp get_due_stamp(Tick tick) const;
+  void declare_missed_frames();
   /// Returns false if a frame of `tick` has arrived before.
   bool mark_tick_received(Tick tick);
   /// Until the mixer has measured the uplink, it is assumed to be like the downlink.
@@ -89,6 +93,10 @@ class Client final : private session::SessionObserver {
   std::array<uint8_t, kMaxSeats> seat_levels_{};
   Time seat_levels_expiry_ = Time::min();
   uint64_t unplayed_frame_count_ = 0;
+  MissedFrameFinder missed_frame_finder_;
+  uint32_t join_sequence_ = 0;
+  /// The member has been seated and unmuted since then. Unknown from a join to the next mix.
+  std::optional<Tick> first_due_tick_;
   uint64_t missed_frame_count_ = 0;
   std::string missed_frame_cause_;
   /// Both follow the last tick that was declared so.

@@ -53,21 +53,19 @@ float SingerPath::read_backing_sample(BackingWindow& window, double position) {
 std::optional<CaptureReport> SingerPath::capture_frame(const Timing& timing,
                                                        const DeviceBlock& block,
                                                        session::AudioReport& audio_report) {
-  while (resample_input()) {
-    frame_sample_count_ = 0;
-    CaptureReport report = schedule_->finish_frame(timing, block, audio_report);
-    if (timing.reduced_payload_bytes != 0)
-      report.reduced_payload = encoder_.encode_reduced_frame(frame_, timing.reduced_payload_bytes);
-    // A muted frame is encoded too, so that the encoder's overlap keeps no earlier input.
-    report.payload = encoder_.encode_frame(frame_);
-    // After a jump of seconds, the stamps of the frames in flight are no longer known.
-    if (is_muted_ || unmuted_sample_count_ == 0 || !played_timeline_.contains_tick(report.tick) ||
-        schedule_->is_frame_invalid(report.tick))
-      continue;
-    report.stamp = played_timeline_.get_stamp(report.tick);
-    return report;
-  }
-  return std::nullopt;
+  if (!resample_input()) return std::nullopt;
+  frame_sample_count_ = 0;
+  CaptureReport report = schedule_->finish_frame(timing, block, audio_report);
+  if (timing.reduced_payload_bytes != 0)
+    report.reduced_payload = encoder_.encode_reduced_frame(frame_, timing.reduced_payload_bytes);
+  // A muted frame is encoded too, so that the encoder's overlap keeps no earlier input.
+  report.payload = encoder_.encode_frame(frame_);
+  // After a jump of seconds, the stamps of the frames in flight are no longer known.
+  if (is_muted_ || unmuted_sample_count_ == 0 || !played_timeline_.contains_tick(report.tick) ||
+      schedule_->is_frame_invalid(report.tick))
+    return CaptureReport{.tick = report.tick};
+  report.stamp = played_timeline_.get_stamp(report.tick);
+  return report;
 }
 
 bool SingerPath::resample_input() {

@@ -25,9 +25,10 @@ class SingerPath {
   void render_block(const Timing& timing, const DeviceBlock& block, std::span<float> output,
                     std::span<float> side, std::span<SongPosition> positions);
   /// Call after render_block() until it returns nullopt. The payload is valid until the next call.
+  /// It is empty for a frame that is discarded, because of a mute or a dropout.
   std::optional<CaptureReport> capture_frame(const Timing& timing, const DeviceBlock& block,
                                              session::AudioReport& audio_report);
-  /// Call for every block. While muted no frame is returned, and no later frame contains sound that
+  /// Call for every block. While muted no payload is returned, and no later frame has sound that
   /// reached the microphone before the first unmuted block's callback.
   void set_muted(bool is_muted, const DeviceBlock& block);
 

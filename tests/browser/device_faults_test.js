@@ -35,6 +35,21 @@ test("a lost microphone is reported, recorded as missing, and reopened", async (
   assert.ok(countFrames(take.stemsByName.alto.holes) >= 40);
 });
 
+test("an unmute while the AudioContext is suspended makes the outage count", async (t) => {
+  const fixture = await BrowserFixture.start(t);
+  const tab = await fixture.joinRoom("alto", { toneHz: 750 });
+  const takeId = await startSong(tab);
+  await tab.evaluate((app) => app.client.setMuted(true));
+  const getPositionMs = () => tab.evaluate((app) => app.client.getBackingPositionMs());
+  const mutePositionMs = await waitUntil(getPositionMs);
+  await waitUntil(async () => (await getPositionMs()) > mutePositionMs + 100);
+  await tab.evaluate((app) => app.client.audioContext.suspend());
+  await tab.evaluate((app) => app.client.setMuted(false));
+  await waitUntil(async () => (await listDeviceErrors(tab)).includes("data_loss"));
+  await tab.evaluate((app) => app.client.stop());
+  assert.equal((await fixture.waitForTake(takeId)).is_complete, false);
+});
+
 test("the room page warns of a lost microphone until it is allowed again", async (t) => {
   const fixture = await BrowserFixture.start(t);
   const { links } = await fixture.cluster.queryJson("room", "invite", fixture.roomId);

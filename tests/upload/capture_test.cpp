@@ -59,6 +59,7 @@ class TwoThreadApp final : public client::ClientObserver, private PathSender {
   simulator::Node node;
   bool is_device_running = true;
   double skew_ppm = 0;
+  client::DeviceLatency latency{10ms, 10ms};
   std::vector<Error> device_errors;
   std::optional<Status> end_status;
 
@@ -69,7 +70,6 @@ class TwoThreadApp final : public client::ClientObserver, private PathSender {
   };
 
   static constexpr int kBlockSamples = 480;
-  static constexpr client::DeviceLatency kLatency{10ms, 10ms};
 
   void exchange_periodically() {
     path_.exchange_with(client_, node.process.now());
@@ -87,7 +87,7 @@ class TwoThreadApp final : public client::ClientObserver, private PathSender {
     const Time now = node.process.now();
     const PlayedBlock& heard = played_blocks_.front();
     const double position =
-        heard.position + audio::to_samples(now - heard.time - kLatency.input - kLatency.output);
+        heard.position + audio::to_samples(now - heard.time - latency.input - latency.output);
     std::array<float, kBlockSamples> samples{};
     for (int index = 0; index < kBlockSamples && heard.position >= 0; ++index) {
       phase_ +=
@@ -95,7 +95,7 @@ class TwoThreadApp final : public client::ClientObserver, private PathSender {
       samples[index] = static_cast<float>(0.2 * std::sin(phase_));
     }
     std::array<client::SongPosition, 1> positions;
-    path_.process_block(clock_.filter_time(now, kBlockSamples), kLatency, samples, samples,
+    path_.process_block(clock_.filter_time(now, kBlockSamples), latency, samples, samples,
                         positions);
     played_blocks_ = {played_blocks_.back(), {now, positions[0].samples}};
   }
@@ -141,6 +141,26 @@ class CaptureLossTest : public UploadFixture {
     take = read_finished_take();
     ana.leave_room();
     world.run_for(2s);
+  }
+
+  /// Suspends both threads until 3 s after `send_command()`.
+  void suspend_app_during(const std::function<void()>& send_command) {
+    ana.node.process.pause();
+    stop_device_for(2s);
+    ana.is_device_running = false;
+    send_command();
+    stop_device_for(3s);
+    ana.node.process.resume();
+    world.run_for(2s);
+  }
+
+  void expect_declared_outage(uint32_t min_frame_count, uint32_t max_frame_count) {
+    finish_take();
+    EXPECT_THAT(get_participant(take, "ana").declarations(0).missed_frame_count(),
+                testing::AllOf(testing::Ge(min_frame_count), testing::Le(max_frame_count)));
+    EXPECT_FALSE(take.is_complete());
+    EXPECT_EQ(ana.device_errors.size(), 1);
+    EXPECT_TRUE(ana.end_status.value().has_error(ErrorCode::kDataLoss));
   }
 
   /// Expects that the holes are declared as missed, to within 200 ms, and that the app was told.
@@ -236,6 +256,63 @@ TEST_F(CaptureLossTest, ASuspendedAppDeclaresTheTimeOfItsSuspension) {
   ana.node.process.resume();
   world.run_for(2s);
   expect_missed_frames(5s);
+}
+
+TEST_F(CaptureLossTest, ASuspensionThatSpansAPlayIsDeclared) {
+  apply_command(pb::COMMAND_STOP);
+  world.run_for(3s);
+  suspend_app_during([this] { start_take(); });
+  expect_declared_outage(100, 160);
+}
+
+TEST_F(CaptureLossTest, ASuspensionThatSpansTheEndOfAPauseIsDeclared) {
+  apply_command(pb::COMMAND_PAUSE);
+  world.run_for(2s);
+  suspend_app_during([this] { apply_command(pb::COMMAND_PLAY); });
+  expect_declared_outage(100, 160);
+}
+
+TEST_F(CaptureLossTest, ASuspensionThatSpansAnUnmuteIsDeclared) {
+  apply_command(pb::COMMAND_SET_MUTED, "ana", true);
+  world.run_for(2s);
+  suspend_app_during([this] { apply_command(pb::COMMAND_SET_MUTED, "ana", false); });
+  expect_declared_outage(140, 160);
+}
+
+TEST_F(CaptureLossTest, ADeviceThatStopsAfterTheSongLeavesTheStemComplete) {
+  apply_command(pb::COMMAND_STOP);
+  for (int step = 0; step < 200 && ana.get_path().get_backing_position().is_in_song(); ++step)
+    world.run_for(10ms);
+  ASSERT_FALSE(ana.get_path().get_backing_position().is_in_song());
+  ana.is_device_running = false;
+  world.run_for(3s);
+  take = read_finished_take();
+  EXPECT_TRUE(take.is_complete());
+  EXPECT_TRUE(ana.device_errors.empty());
+}
+
+TEST_F(CaptureLossTest, ADeviceThatStartsLateAfterAPauseLeavesTheStemComplete) {
+  apply_command(pb::COMMAND_PAUSE);
+  world.run_for(2s);
+  ana.is_device_running = false;
+  world.run_for(3s);
+  apply_command(pb::COMMAND_PLAY);
+  stop_device_for(900ms);
+  world.run_for(2s);
+  expect_no_missed_frame();
+}
+
+TEST_F(CaptureLossTest, TheRoundTripDoesNotCountTowardsAnOutage) {
+  ana.latency = {150ms, 150ms};
+  world.run_for(3s);
+  for (const Duration duration : {750ms, 940ms}) {
+    stop_device_for(duration);
+    world.run_for(3s);
+  }
+  EXPECT_TRUE(ana.device_errors.empty());
+  stop_device_for(1100ms);
+  world.run_for(3s);
+  expect_declared_outage(50, 75);
 }
 
 TEST_F(CaptureLossTest, FramesThatOverflowTheQueueAreDeclaredHoweverFew) {

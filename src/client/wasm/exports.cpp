@@ -67,8 +67,11 @@ bool CUCKOO_WASM_EXPORT(process_audio)(double input_latency_ms, double output_la
   WorkletAudio& audio = browser_client->get_audio();
   audio.get_path().set_muted(is_muted);
   audio.get_path().set_has_microphone(has_microphone);
-  return audio.process_buffers(
+  const bool has_captured = audio.process_buffers(
       {from_milliseconds(input_latency_ms), from_milliseconds(output_latency_ms)}, sample_count);
+  // The worklet may not run again before an unmute. Until it does, record_mute() reports the mute.
+  audio.get_path().set_muted(false);
+  return has_captured;
 }
 
 double CUCKOO_WASM_EXPORT(get_backing_position)() {
