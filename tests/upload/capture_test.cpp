@@ -8,6 +8,7 @@
 #include "client/audio_path.h"
 #include "client/callback_clock.h"
 #include "client/spool/spool.h"
+#include "tests/known_issue.h"
 #include "tests/upload/upload_fixture.h"
 
 namespace cuckoo::test {
@@ -20,6 +21,23 @@ double get_tone_step(int64_t frame_index) {
   const auto tone_index = static_cast<double>(frame_index % kCaptureToneCount);
   return 2 * std::numbers::pi * (500 + 200 * tone_index) / kSampleRate;
 }
+
+/// A process's monotonic clock without the time for which its system has slept.
+class SleepExcludingScheduler final : public Scheduler {
+ public:
+  explicit SleepExcludingScheduler(Scheduler& process) : process_(process) {}
+
+  [[nodiscard]] Time now() const override { return process_.now() - sleep_duration; }
+  [[nodiscard]] WallTime get_wall_time() const override { return process_.get_wall_time(); }
+  void schedule_at(Time time, std::function<void()> callback) override {
+    process_.schedule_at(time + sleep_duration, std::move(callback));
+  }
+
+  Duration sleep_duration{};
+
+ private:
+  Scheduler& process_;
+};
 
 /// An app whose threads are wired as in libcuckoo. A timer of 10 ms delivers its blocks, and its
 /// singer keeps the tempo through a dropout.
@@ -34,10 +52,10 @@ class TwoThreadApp final : public client::ClientObserver, private PathSender {
         channel_(api_client::create_control_channel(node.process, http_client_,
                                                     access.coordinator_addresses, ticket)),
         spool_(spool::create_spool(node.process, node.random, *channel_)),
-        client_({node.process, node.random, *this, *channel_, *spool_, *this}, {},
+        client_({scheduler, node.random, *this, *channel_, *spool_, *this}, {},
                 path_.get_mix_frame_sink()) {
     socket_.set_handler([this](const SocketAddress& source, ByteSpan datagram) {
-      path_.exchange_with(client_, node.process.now());
+      path_.exchange_with(client_, scheduler.now());
       client_.get_session().receive_datagram(source, datagram);
     });
     exchange_periodically();
@@ -48,7 +66,7 @@ class TwoThreadApp final : public client::ClientObserver, private PathSender {
   [[nodiscard]] Duration get_backing_advance() const {
     const client::Timing& timing = client_.get_timing();
     const Stamp stamp =
-        timing.timeline.get_stamp(get_tick_at(timing.to_room_time(node.process.now())));
+        timing.timeline.get_stamp(get_tick_at(timing.to_room_time(scheduler.now())));
     return audio::from_samples(path_.get_backing_position().samples -
                                static_cast<double>(stamp.get_position_samples()));
   }
@@ -57,6 +75,7 @@ class TwoThreadApp final : public client::ClientObserver, private PathSender {
   void leave_room() { client_.get_session().leave_room(); }
 
   simulator::Node node;
+  SleepExcludingScheduler scheduler{node.process};
   bool is_device_running = true;
   double skew_ppm = 0;
   client::DeviceLatency latency{10ms, 10ms};
@@ -72,7 +91,7 @@ class TwoThreadApp final : public client::ClientObserver, private PathSender {
   static constexpr int kBlockSamples = 480;
 
   void exchange_periodically() {
-    path_.exchange_with(client_, node.process.now());
+    path_.exchange_with(client_, scheduler.now());
     node.process.schedule_after(10ms, [this] { exchange_periodically(); });
   }
 
@@ -84,7 +103,7 @@ class TwoThreadApp final : public client::ClientObserver, private PathSender {
   }
 
   void process_block() {
-    const Time now = node.process.now();
+    const Time now = scheduler.now();
     const PlayedBlock& heard = played_blocks_.front();
     const double position =
         heard.position + audio::to_samples(now - heard.time - latency.input - latency.output);
@@ -277,6 +296,32 @@ TEST_F(CaptureLossTest, ASuspensionThatSpansAnUnmuteIsDeclared) {
   world.run_for(2s);
   suspend_app_during([this] { apply_command(pb::COMMAND_SET_MUTED, "ana", false); });
   expect_declared_outage(140, 160);
+}
+
+TEST_F(CaptureLossTest, ASleepWithoutASeatMissesNoFrame) {
+  apply_command(pb::COMMAND_STOP);
+  world.run_for(5s);
+  ana.node.process.pause();
+  ana.is_device_running = false;
+  world.run_for(70s);
+  start_take();
+  stop_device_for(6s);
+  ana.scheduler.sleep_duration = 76s;
+  ana.node.process.resume();
+  world.run_for(12s);
+  expect_no_missed_frame();
+  EXPECT_FALSE(read_stem("ana").empty());
+}
+
+TEST_F(CaptureLossTest, AnOutageAfterAStopThatArrivesLateLeavesTheStemComplete) {
+  ana.node.process.pause();
+  apply_command(pb::COMMAND_STOP);
+  world.run_for(2s);
+  stop_device_for(2s);
+  ana.node.process.resume();
+  take = read_finished_take();
+  EXPECT_THAT(take.stems(0).holes(), testing::IsEmpty());
+  EXPECT_KNOWN_ISSUE("WRONG-441", EXPECT_TRUE(take.is_complete()));
 }
 
 TEST_F(CaptureLossTest, ADeviceThatStopsAfterTheSongLeavesTheStemComplete) {
