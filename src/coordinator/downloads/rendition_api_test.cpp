@@ -466,12 +466,20 @@ TEST_F(ThreadedRenditionApiTest, TheAccessCheckOfAStalledDownloadFailsWithinItsI
 }
 
 TEST_F(ThreadedRenditionApiTest, ARenderingThatEndsAfterAnErasureWritesNothing) {
-  ASSERT_EQ(get(0, "/rendition", "0-1").status, 206);
+  // The plan is cached, so the next request starts its rendering while the workers are paused.
+  render_and_keep("/rendition?format=opus");
+  workers_.wait_until_idle(cluster_);
+  const auto put_count = bucket_.request_counts[RequestKind::kPut];
+  const double chunk_count = get_metric(0, "rendered_chunks_total");
   workers_.is_paused = true;
+  Future<http::Response> reply = send_request(0, "GET", "/rendition", "0-1");
+  cluster_.run_for(1s);
   EXPECT_EQ(wait_for(send_request(1, "DELETE", "/v1/users/user-1")).status, 200);
   workers_.is_paused = false;
+  wait_for(std::move(reply));
   workers_.wait_until_idle(cluster_);
-  EXPECT_EQ(bucket_.request_counts[RequestKind::kPut], 0);
+  EXPECT_EQ(get_metric(0, "rendered_chunks_total") - chunk_count, 3);
+  EXPECT_EQ(bucket_.request_counts[RequestKind::kPut], put_count);
 }
 
 TEST_F(ThreadedRenditionApiTest, ARequestThatAnErasureOvertakesIsToldToRetry) {
