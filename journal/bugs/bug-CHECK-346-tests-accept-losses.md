@@ -13,4 +13,6 @@
 | `Removal.DeletedTakeLeavesEveryDisk*` | It reads only after the accepted loss |
 | `websocket_server_test`, `test_restored_etcd.py` | The timed reload of a certificate; the event of a take that no store knows |
 
+Two tests of `cuckoo up` with a lost store directory gained the operator's step, and now also require the wait and its message. No second reader has checked that.
+
 **Next step.** The simulated operator should accept a loss only where the run's faults require one, and a browser test should compare missed frames with the stalls that it observed.

@@ -27,6 +27,19 @@ class RealProcessUpTest : public RealProcessCommandTest {
     EXPECT_FALSE(exists(client_file));
   }
 
+  /// Beside restarted peers, an empty store waits for the operator.
+  void accept_store_loss(const std::string& node_id) {
+    up = start_command({"up", "--base-port", "0", "--data-dir", data_directory});
+    const std::filesystem::path store_directory = data_directory / node_id / "data";
+    ASSERT_TRUE(wait_until([&] {
+      return exists(store_directory / "loss-id") &&
+             platform::read_file(up.get_log_file())->find("rename loss-id") != std::string::npos;
+    }));
+    EXPECT_FALSE(exists(client_file));
+    stop_cluster(SIGINT);
+    rename(store_directory / "loss-id", store_directory / "accept-data-loss");
+  }
+
   json run_client_command(std::vector<std::string> arguments) {
     arguments.insert(arguments.end(), {"--json", "--config", client_file});
     return json::parse(run_command(arguments).output, nullptr, false);
@@ -125,6 +138,7 @@ TEST_F(RealProcessUpTest, KeepsItsNodeCountsWhenDirectoriesAreLost) {
   ASSERT_NO_FATAL_FAILURE(start_cluster({"--stores", "5", "--coordinators", "1"}));
   stop_cluster(SIGINT);
   for (const char* node_id : {"store-1", "mixer-2"}) remove_all(data_directory / node_id);
+  ASSERT_NO_FATAL_FAILURE(accept_store_loss("store-1"));
   ASSERT_NO_FATAL_FAILURE(start_cluster());
   EXPECT_THAT(*platform::read_file(up.get_log_file()), HasSubstr("starting 10 processes"));
   stop_cluster(SIGINT);
@@ -134,6 +148,7 @@ TEST_F(RealProcessUpTest, StartsTheLastStoreWhenItsDirectoryIsLost) {
   ASSERT_NO_FATAL_FAILURE(start_cluster({"--stores", "4", "--coordinators", "1"}));
   stop_cluster(SIGINT);
   remove_all(data_directory / "store-3");
+  ASSERT_NO_FATAL_FAILURE(accept_store_loss("store-3"));
   ASSERT_NO_FATAL_FAILURE(start_cluster());
   EXPECT_THAT(*platform::read_file(up.get_log_file()), HasSubstr("starting 9 processes"));
 }

@@ -191,6 +191,9 @@ Status run_local_cluster(UpOptions options) {
       hint_time = Time::max();
       log_warning("not ready yet. If etcd has lost its data, run in another terminal: {}",
                   format_recovery_command(cluster));
+      log_warning(
+          "if a store has lost its directory, stop the cluster, rename loss-id to accept-data-loss "
+          "in that store's data directory, and start it again");
     }
     return wait_for_signal(1ms);
   };
