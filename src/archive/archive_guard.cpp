@@ -320,8 +320,11 @@ Future<Status> ArchiveGuard::confirm_identity() {
   const std::string former_id = record_.id();
   const Result<std::string> bucket_id = co_await id_reads_.join_next_run();
   if (!bucket_id) co_return bucket_id.error();
-  if (*bucket_id == record_.id() && !is_other_record_in_map()) co_return Status();
+  const auto is_current = [&] { return *bucket_id == record_.id() && !is_other_record_in_map(); };
+  if (is_current()) co_return Status();
   status = co_await identity_checks_.join_next_run();
+  // The first adoption of a bucket that is full fails only at the claim, which reads do not need.
+  if (former_id.empty() && is_identity_confirmed_ && is_current()) co_return Status();
   // The caller's requests can have gone to another bucket although the right one is back.
   if (status && *bucket_id != record_.id() && !(former_id.empty() && bucket_id->empty()))
     co_return make_other_bucket_error(record_.id());

@@ -308,6 +308,8 @@ TEST_F(ThreadedRenditionApiTest, AFileOfKnownSizeIsServedWithoutTemporarySpace) 
     return request.kind == RequestKind::kPut ? Error{ErrorCode::kUnavailable, "full"} : Status();
   };
   const std::string expected = get(0, "/rendition?format=wav").body;
+  // The first coordinator creates the identity, and fails to write its claim.
+  cluster_.run_for(300ms);
   get_description(1);
   const std::string temporary_directory = std::filesystem::temp_directory_path();
   workers_.wait_until_idle(cluster_);
