@@ -1,7 +1,7 @@
 # Journal
 
 One file per design decision: the problem, every option with its numbers, and the wrong guesses. Entries describe the code of their time; [the manual](../README.md#documentation) describes today's.
-[`bugs/`](bugs) has one file per bug, and the [known issues](../README.md#known-issues) say which are open.
+[`bugs/`](bugs) has one file per bug, and the [known issues](../README.md#known-issues) say which are open. [The first pass over the bugs of 0.2.0](bug-round-1.md) sums up their fixes.
 
 ## Song clock and live audio
 
