@@ -113,6 +113,7 @@ Result<history::History> record_history(const Arguments& arguments,
   options.thread_count = arguments.thread_count;
   if (arguments.is_simulated) return simulator::simulate_workload(workload, options);
   options.take_path = nodes_directory.parent_path() / "take.wav";
+  options.phase_times_path = nodes_directory.parent_path() / "phases.json";
   if (arguments.config_path.empty()) {
     fs::create_directory(nodes_directory);
     return arguments.hosts.empty() ? run_local_cluster(workload, options, nodes_directory)

@@ -7,6 +7,7 @@
 #include "base/log.h"
 #include "harness/load/abandoned_rooms.h"
 #include "harness/load/fault_injector.h"
+#include "harness/load/phase_times.h"
 #include "harness/load/room_distributor.h"
 #include "harness/load/room_driver.h"
 #include "harness/load/take_reader.h"
@@ -18,6 +19,7 @@ namespace {
 
 constexpr Duration kReadyTimeout = 60s;
 constexpr Duration kReadyPollInterval = 250ms;
+constexpr Duration kGroupPollInterval = 1s;
 /// Advertised capacity depends on the peers that each mixer has found, so it has to settle.
 constexpr int kStablePollCount = 4;
 constexpr Duration kStartDelay = 200ms;
@@ -37,17 +39,19 @@ constexpr size_t kGroupReadersPerHost = 10;
 constexpr size_t kRealAudioRoomCount = 10;
 constexpr size_t kSimulatedAudioRoomCount = 4;
 
+bool is_admitting_rooms(const api::Node& node) {
+  return node.load().refusal_reason().empty() && node.load().seat_capacity() > 0;
+}
+
 /// Returns why the cluster is not ready, or an empty string.
 std::string find_readiness_failure(const Result<api::ClusterStatus>& status, size_t mixer_count) {
   if (!status) return status.error().message;
   size_t ready_count = 0;
   std::string refusal;
   for (const api::Node& node : status->nodes()) {
-    if (!node.load().refusal_reason().empty()) {
+    if (!node.load().refusal_reason().empty())
       refusal = fmt::format("; {}: {}", node.id(), node.load().refusal_reason());
-    } else if (node.load().seat_capacity() > 0) {
-      ++ready_count;
-    }
+    if (is_admitting_rooms(node)) ++ready_count;
   }
   if (ready_count >= mixer_count) return "";
   return fmt::format("{} mixers admit rooms, but cluster.mixers is {}{}", ready_count, mixer_count,
@@ -148,12 +152,12 @@ class Run {
     if (!access) return access.error();
     access_ = *access;
     if (options_.shards == nullptr) return wait_until_ready();
-    // All shards plan the rooms from the first one's status.
-    Result<api::ClusterStatus> status = api::ClusterStatus();
-    if (options_.shard_index == 0) status = wait_until_ready();
+    Result<api::ClusterStatus> status = wait_for_all_mixers();
     if (!status) return status;
+    // All shards plan the rooms from the first one's status.
     const auto statuses = wait_for(options_.shards->gather_values(
-        "cluster ready", status->SerializeAsString(), kShardStartTimeout));
+        "cluster ready", options_.shard_index == 0 ? status->SerializeAsString() : "",
+        kShardStartTimeout));
     if (!statuses) return statuses.error();
     status->ParseFromString(statuses->front());
     return status;
@@ -185,9 +189,19 @@ class Run {
     const bool is_complete = have_rooms_ended && await_late_takes() && testbed_.run_until([&] {
       return testbed_.get_cluster().poll_archive();
     }) && read_takes();
+    Time read_end_time = scheduler_.now();
     if (is_complete && !options_.take_path.empty()) save_take();
     stop_clients();
-    if (!is_complete) read_takes_without_clients(context, faults);
+    if (!is_complete) {
+      read_takes_without_clients(context, faults);
+      read_end_time = scheduler_.now();
+    }
+    if (!options_.phase_times_path.empty()) {
+      const WallTime start_time =
+          scheduler_.get_wall_time() - context.to_run_time(scheduler_.now());
+      std::ofstream(options_.phase_times_path) << format_phase_times(
+          history_, start_time, rooms_end_time, context.to_run_time(read_end_time));
+    }
     clear_finish_times_after(rooms_end_time);
     if (options_.shards == nullptr) return;
     faults.stop_recording();
@@ -223,6 +237,37 @@ class Run {
       }
       wait_for(scheduler_.sleep_for(kReadyPollInterval));
     }
+  }
+
+  /// The start condition on several hosts: this host's coordinator has reported each mixer to admit
+  /// rooms, and then kStablePollCount polls have found no greater capacity. Among hundreds of
+  /// machines one is always stalled, so no single poll has to show them all. Returns the status
+  /// with the greatest capacity.
+  Result<api::ClusterStatus> wait_for_all_mixers() {
+    const Time deadline = scheduler_.now() + kReadyTimeout;
+    const std::string& origin = access_.coordinator_addresses.front();
+    std::set<std::string> ready_ids;
+    api::ClusterStatus best_status;
+    for (int stable_count = 0; stable_count < kStablePollCount;) {
+      wait_for(scheduler_.sleep_for(kGroupPollInterval));
+      const auto status = wait_for(create_api_client({origin}).get_status());
+      if (status) {
+        for (const api::Node& node : status->nodes()) {
+          if (is_admitting_rooms(node)) ready_ids.insert(node.id());
+        }
+        if (ready_ids.size() >= workload_.cluster.mixers) ++stable_count;
+        if (status->seat_capacity() > best_status.seat_capacity()) {
+          best_status = *status;
+          stable_count = 0;
+        }
+      }
+      if (scheduler_.now() > deadline) {
+        return Error{ErrorCode::kUnavailable,
+                     fmt::format("the cluster did not become ready: {}: {}", origin,
+                                 find_readiness_failure(status, workload_.cluster.mixers))};
+      }
+    }
+    return best_status;
   }
 
   [[nodiscard]] size_t get_audio_room_count() const {

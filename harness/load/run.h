@@ -30,6 +30,8 @@ struct RunOptions {
   VoiceLibrary* voices = nullptr;
   /// If not empty, the mix of one finished take is downloaded to this WAV file.
   std::filesystem::path take_path;
+  /// If not empty, it gets the result of format_phase_times().
+  std::filesystem::path phase_times_path;
   /// A thread-safe source of idempotency keys and command ids. Null: the workload's seed, which a
   /// cluster that has served the same seed before would take for retries.
   Random* request_random = nullptr;

@@ -16,6 +16,7 @@ void ControlStatistics::count_command(const Result<pb::RoomEvent>& outcome, Dura
     ++rejected_commands;
   }
   slow_commands += duration > 1s;
+  command_latencies.add_latency(duration);
 }
 
 void ControlStatistics::count_room(const pb::RoomState& state, const RoomSnapshot& snapshot) {
@@ -82,6 +83,8 @@ void append_mixer_metrics(const pb::MixerLoad& load, const ControlStatistics& co
   add_metric("rejected_commands_total", "Commands rejected", control.rejected_commands);
   add_metric("unknown_commands_total", "Commands of unknown outcome", control.unknown_commands);
   add_metric("slow_commands_total", "Commands that took over 1 s", control.slow_commands);
+  control.command_latencies.collect_metrics(
+      {"cuckoo_mixer_command_seconds", "Time from a command's arrival to its outcome"}, metrics);
   add_metric("rooms_missing_standbys", "Rooms with fewer than two reachable standbys",
              control.rooms_missing_standbys);
   add_metric("rooms_near_deadline_cap", "Rooms whose deadline is above 80% of their preset's cap",

@@ -2,7 +2,7 @@
 
 #include <span>
 
-#include "base/metrics.h"
+#include "base/latency_histogram.h"
 #include "mixer/realtime/room_view.h"
 #include "mixer/realtime/thread_context.h"
 #include "protocol/mixer_rpc.pb.h"
@@ -19,6 +19,7 @@ struct ControlStatistics {
   uint64_t rejected_commands = 0;
   uint64_t unknown_commands = 0;
   uint64_t slow_commands = 0;
+  LatencyHistogram command_latencies;
   uint64_t rooms_missing_standbys = 0;
   uint64_t rooms_near_deadline_cap = 0;
   uint64_t drifting_members = 0;

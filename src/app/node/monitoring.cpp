@@ -4,6 +4,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <set>
 
 #include "app/config/addresses.h"
 #include "app/config/secret_file.h"
@@ -24,11 +25,11 @@ std::string escape_characters(std::string_view text, std::string_view special_ch
 }
 
 /// Returns the name and the type of the family that `metric` belongs to.
-std::pair<std::string, std::string> classify_metric(const Metric& metric, const Metrics& metrics) {
+std::pair<std::string, std::string> classify_metric(
+    const Metric& metric, const std::set<std::string_view>& metric_names) {
   const std::string stem = metric.name.substr(0, metric.name.rfind('_'));
   for (const char* suffix : {"_bucket", "_sum", "_count"}) {
-    if (metric.name.ends_with(suffix) &&
-        std::ranges::count(metrics, stem + "_bucket", &Metric::name) != 0) {
+    if (metric.name.ends_with(suffix) && metric_names.contains(stem + "_bucket")) {
       return {stem, "histogram"};
     }
   }
@@ -90,9 +91,11 @@ Result<std::unique_ptr<platform::Listener>> start_monitoring_server(
 }
 
 std::string format_metrics(const Metrics& metrics) {
+  std::set<std::string_view> metric_names;
+  for (const Metric& metric : metrics) metric_names.insert(metric.name);
   std::map<std::string, std::string> families;
   for (const Metric& metric : metrics) {
-    const auto [family_name, type] = classify_metric(metric, metrics);
+    const auto [family_name, type] = classify_metric(metric, metric_names);
     std::string& text = families[family_name];
     if (text.empty()) {
       text = fmt::format("# HELP {0} {1}\n# TYPE {0} {2}\n", family_name,

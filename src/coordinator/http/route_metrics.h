@@ -1,10 +1,8 @@
 #pragma once
 
-#include <array>
 #include <map>
 
-#include "base/metrics.h"
-#include "base/time.h"
+#include "base/latency_histogram.h"
 
 namespace cuckoo::coordinator {
 
@@ -16,12 +14,8 @@ class RouteMetrics {
   void collect_metrics(const std::string& route, Metrics& metrics) const;
 
  private:
-  static constexpr std::array<Duration, 7> kLatencyBounds = {5ms,   25ms, 100ms, 250ms,
-                                                             500ms, 1s,   2s};
-
   std::map<int, uint64_t> status_counts_;
-  std::array<uint64_t, kLatencyBounds.size()> latency_counts_{};
-  Duration latency_sum_{};
+  LatencyHistogram latencies_;
 };
 
 }  // namespace cuckoo::coordinator

@@ -49,14 +49,31 @@ void RpcServer::handle_frame(const ConnectionPointer& connection, RpcFrame frame
   if (frame.kind == RpcFrame::Kind::kHello)
     return register_connection(connection, std::move(frame));
   if (frame.kind != RpcFrame::Kind::kRequest) return;
-  const auto handler = handlers_.find(frame.method);
-  if (handler == handlers_.end()) {
+  const auto entry = methods_.find(frame.method);
+  if (entry == methods_.end()) {
     return send_reply(
         connection, frame.call_id,
         Error{ErrorCode::kUnavailable, "the node has no handler for " + quote_text(frame.method)});
   }
-  handler->second(std::move(frame.body))
-      .then(std::bind_front(&RpcServer::send_reply, this, connection, frame.call_id));
+  Method& method = entry->second;
+  const Time start_time = loop_.now();
+  method.handler(std::move(frame.body))
+      .then([this, connection, &method, start_time,
+             call_id = frame.call_id](Result<std::string> reply) {
+        if (!method.latencies) method.latencies.emplace();
+        method.latencies->add_latency(loop_.now() - start_time);
+        send_reply(connection, call_id, std::move(reply));
+      });
+}
+
+void RpcServer::collect_metrics(Metrics& metrics) const {
+  for (const auto& [name, method] : methods_) {
+    if (!method.latencies) continue;
+    method.latencies->collect_metrics({.name = "cuckoo_rpc_served_seconds",
+                                       .help = "Time from another node's request to its reply.",
+                                       .labels = {{"method", name}}},
+                                      metrics);
+  }
 }
 
 // Requests still buffered on a connection that the caller gave up must not run after later ones.

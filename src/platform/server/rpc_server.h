@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "base/latency_histogram.h"
 #include "cluster/transport.h"
 #include "platform/event_loop.h"
 #include "platform/server/rpc_frame.h"
@@ -14,13 +15,20 @@ class RpcServer {
   explicit RpcServer(platform::EventLoop& loop) : loop_(loop) {}
 
   void set_method_handler(const std::string& method, Transport::Handler handler) {
-    handlers_[method] = std::move(handler);
+    methods_[method].handler = std::move(handler);
   }
   Detached serve_stream(platform::StreamPointer stream);
 
   [[nodiscard]] size_t get_connection_count() const { return connections_.size(); }
+  /// Of the methods that have been called.
+  void collect_metrics(Metrics& metrics) const;
 
  private:
+  struct Method {
+    Transport::Handler handler;
+    /// Empty before the first reply.
+    std::optional<LatencyHistogram> latencies;
+  };
   struct Connection;
   using ConnectionPointer = std::shared_ptr<Connection>;
 
@@ -31,7 +39,7 @@ class RpcServer {
   static Detached write_frames(ConnectionPointer connection);
 
   platform::EventLoop& loop_;
-  std::map<std::string, Transport::Handler> handlers_;
+  std::map<std::string, Method> methods_;
   /// Each caller's newest connection.
   std::map<std::string, ConnectionPointer> connections_;
 };

@@ -71,6 +71,7 @@ void TlsTransport::collect_metrics(Metrics& metrics) const {
   }
   metrics.push_back({"cuckoo_rpc_connection_attempts_total", "Attempts to connect to other nodes.",
                      static_cast<double>(connection_count_)});
+  server_.collect_metrics(metrics);
 }
 
 }  // namespace cuckoo::platform

@@ -1,0 +1,8 @@
+# Where the time goes at the peak
+
+**Questions, written before the runs.** One machine holds about 8,000 singers, and has no network between its nodes.
+
+1. At a fifth of the peak, with the whole peak's 700 new rooms a second, where does the time of each phase go, and what is the last machine waiting for? That needs 33 machines of 8 vCPUs.
+2. Once a fifth has passed the checks of order, saving and admission: does the whole peak, on 300 mixer cores and one etcd group? That needs 153 such machines.
+
+Six machines were started by mistake before the scripts were ready, and given back unused, for 0.7 core-hours.
