@@ -6,3 +6,5 @@
 2. Once a fifth has passed the checks of order, saving and admission: does the whole peak, on 300 mixer cores and one etcd group? That needs 153 such machines.
 
 Six machines were started by mistake before the scripts were ready, and given back unused, for 0.7 core-hours.
+
+The first fifth collapsed before its first fault, and its machines' tunnels were part of the cause. **Next question:** with 750 singers a machine instead of 1,030, on chosen machines, does the unchanged product get through a fifth, and where does its time go then? That needs 43 machines.

@@ -6,6 +6,8 @@ namespace cuckoo::load {
 
 /// Which of several hosts runs each node. The first hosts have one etcd member and one coordinator
 /// each, and nothing else. The other nodes of each role fill the remaining hosts evenly, in order.
+/// Mixers that outnumber those hosts take turns instead, so that a rack's loss moves only a part of
+/// a host's clients onto the network.
 struct HostLayout {
   static constexpr size_t kMaxEtcdMemberCount = 3;
 
@@ -19,7 +21,10 @@ struct HostLayout {
     const auto spread = [&](size_t index, size_t count) {
       return first_host + index * (host_count - first_host) / count;
     };
-    if (node.role == Role::kMixer) return spread(node.index, spec.mixers);
+    if (node.role == Role::kMixer) {
+      const size_t turn_count = std::min(spec.mixers, host_count - first_host);
+      return spread(node.index % turn_count, turn_count);
+    }
     if (node.role == Role::kStore) return spread(node.index, spec.stores);
     if (node.index < first_host) return node.index;
     return spread(node.index - first_host, spec.coordinators - first_host);
