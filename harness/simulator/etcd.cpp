@@ -79,6 +79,7 @@ void Etcd::run_timers() {
   if (!has_majority(*leader_)) return run_election();
   // A leader that was without a majority for an election timeout had stepped down.
   if (election_time_ && *election_time_ <= timers_.now()) {
+    ++term_;
     key_space_.extend_all_leases(timers_.now() + kElectionTimeout);
   }
   election_time_.reset();
@@ -110,23 +111,29 @@ void Etcd::enqueue_request(Process& member, std::function<void()> execute) {
   member.schedule_after(queue_end_time_ - timers_.now(), std::move(execute));
 }
 
-void Etcd::execute_request(Process& member, bool is_write, Time deadline, SeededRandom random,
-                           std::function<void()> apply) {
+void Etcd::execute_request(Process& member, Request request) {
   if (!is_serving(member)) {
-    if (member.now() >= deadline) return;
-    member.schedule_after(kTimerInterval, [=, this, &member, apply = std::move(apply)]() mutable {
-      execute_request(member, is_write, deadline, random, std::move(apply));
+    if (member.now() >= request.deadline) {
+      if (request.kind != RequestKind::kRead) return;
+      // etcd fails the reads that wait when its leader changes.
+      request.deadline = member.now() + kServerRequestTimeout;
+      request.apply = std::exchange(request.refuse, nullptr);
+      if (!request.apply) return;
+    }
+    member.schedule_after(kTimerInterval, [this, &member, request = std::move(request)]() mutable {
+      execute_request(member, std::move(request));
     });
-  } else if (is_write) {
+  } else if (request.kind == RequestKind::kWrite) {
     // A proposal outlives the member that made it. If the leader fails, it may have replicated.
-    const Duration delay = commit_delay_ + from_milliseconds(1 + 2 * random.draw_fraction());
-    timers_.schedule_after(
-        delay, [this, is_replicated = random.draw_index(2) == 0, apply = std::move(apply)] {
-          if (has_majority(*leader_) || is_replicated) apply();
-          notify_watches();
-        });
+    const Duration delay =
+        commit_delay_ + from_milliseconds(1 + 2 * request.random.draw_fraction());
+    timers_.schedule_after(delay, [this, is_replicated = request.random.draw_index(2) == 0,
+                                   apply = std::move(request.apply)] {
+      if (has_majority(*leader_) || is_replicated) apply();
+      notify_watches();
+    });
   } else {
-    apply();
+    request.apply();
   }
 }
 
@@ -153,23 +160,52 @@ void Etcd::notify_watches() {
 
 template <typename T>
 cluster::MemberSelector::Sender<T> EtcdClient::make_sender(
-    bool is_write, std::function<Result<T>(KeySpace&, Time)> apply) {
-  return [this, is_write, apply = std::move(apply)](size_t member_index, Duration timeout) {
+    Etcd::RequestKind kind, std::function<Result<T>(KeySpace&, Time)> apply) {
+  using Response = std::pair<Result<T>, uint64_t>;
+  return [this, kind, apply = std::move(apply)](size_t member_index, Duration timeout) {
     open_connections(member_index);
     Process& member = etcd_.get_member(member_index);
-    return etcd_.network_.call<T>(
-        process_, &member, timeout, [&etcd = etcd_, &member, is_write, apply, seed = random_()] {
-          SeededRandom random(seed);
-          const Promise<Result<T>> promise;
-          const Time deadline = member.now() + kServerRequestTimeout * random.draw_index(2);
-          etcd.enqueue_request(member, [=, &etcd, &member] {
-            etcd.execute_request(member, is_write, deadline, random, [&etcd, promise, apply] {
-              promise.resolve(apply(etcd.key_space_, etcd.timers_.now()));
-            });
-          });
-          return promise.get_future();
+    const auto serve = [&etcd = etcd_, &member, kind, apply, seed = random_()] {
+      SeededRandom random(seed);
+      const Promise<Result<Response>> promise;
+      const Time deadline = member.now() + kServerRequestTimeout * random.draw_index(2);
+      const Etcd::Request request{
+          kind, deadline, random,
+          [&etcd, promise, apply] {
+            promise.resolve(Response(apply(etcd.key_space_, etcd.timers_.now()), etcd.term_));
+          },
+          [promise] { promise.resolve(Error{ErrorCode::kUnknownOutcome, "leader changed"}); }};
+      etcd.enqueue_request(member,
+                           [&etcd, &member, request] { etcd.execute_request(member, request); });
+      return promise.get_future();
+    };
+    const Promise<Result<T>> reply;
+    etcd_.network_.call<Response>(process_, &member, timeout, serve)
+        .then([this, member_index, reply](Result<Response> response) {
+          if (!response) return reply.resolve(response.error());
+          selector_.record_term(member_index, response->second);
+          reply.resolve(std::move(response->first));
         });
+    return reply.get_future();
   };
+}
+
+Future<Status> EtcdClient::send_probe(size_t member_index, Duration timeout) {
+  const Promise<Status> outcome;
+  make_sender<Unit>(kRead, [](KeySpace&, Time) { return Status(); })(member_index, timeout)
+      .then([outcome](const Status& status) { outcome.resolve(status); });
+  monitor_restart(member_index, etcd_.get_member(member_index), outcome);
+  return outcome.get_future();
+}
+
+Detached EtcdClient::monitor_restart(size_t member_index, const Process& member,
+                                     Promise<Status> outcome) {
+  while (!outcome.get_future().is_ready()) {
+    co_await process_.sleep_for(kTimerInterval);
+    const Process& successor = etcd_.get_member(member_index);
+    if (&successor != &member && etcd_.are_connected(process_, successor))
+      outcome.resolve(Error{ErrorCode::kUnknownOutcome, "connection reset"});
+  }
 }
 
 EtcdClient::EtcdClient(Etcd& etcd, Process& process)
@@ -177,7 +213,7 @@ EtcdClient::EtcdClient(Etcd& etcd, Process& process)
       process_(process),
       random_(etcd.network_.get_world().create_random_stream("etcd client " + process.get_host())),
       selector_(process, etcd.members_.size(), random_.draw_index(etcd.members_.size()),
-                make_sender<Unit>(false, [](KeySpace&, Time) { return Status(); })) {}
+                std::bind_front(&EtcdClient::send_probe, this)) {}
 
 void EtcdClient::open_connections(size_t target_index) {
   const uint64_t number = last_connection_number_ + 1;
@@ -191,7 +227,6 @@ void EtcdClient::open_connections(size_t target_index) {
 }
 
 std::vector<Future<Status>> EtcdClient::probe_connections(uint64_t max_number, Duration timeout) {
-  const auto send_probe = make_sender<Unit>(false, [](KeySpace&, Time) { return Status(); });
   std::vector<Future<Status>> probes;
   for (size_t index = 0; index < connections_.size(); ++index) {
     const auto [member, number] = connections_[index];
@@ -202,22 +237,22 @@ std::vector<Future<Status>> EtcdClient::probe_connections(uint64_t max_number, D
 }
 
 template <typename T>
-Future<Result<T>> EtcdClient::send_request(bool is_write,
+Future<Result<T>> EtcdClient::send_request(Etcd::RequestKind kind,
                                            std::function<Result<T>(KeySpace&, Time)> apply) {
   using enum cluster::MemberSelector::Idempotency;
-  return selector_.call<T>(make_sender(is_write, std::move(apply)),
-                           is_write ? kAtMostOnce : kIdempotent);
+  return selector_.call<T>(make_sender(kind, std::move(apply)),
+                           kind == Etcd::RequestKind::kWrite ? kAtMostOnce : kIdempotent);
 }
 
 Future<Result<EtcdClient::MemberStatus>> EtcdClient::read_member_status() {
-  return send_request<MemberStatus>(false, [](KeySpace& keys, Time) {
+  return send_request<MemberStatus>(kRead, [](KeySpace& keys, Time) {
     return MemberStatus{keys.get_revision(), keys.get_log_index()};
   });
 }
 
 Future<Result<cluster::KeyValue>> EtcdClient::get(std::string key) {
   return send_request<cluster::KeyValue>(
-      false, [key = std::move(key), &byte_count = etcd_.network_.get_call_byte_count(process_)](
+      kRead, [key = std::move(key), &byte_count = etcd_.network_.get_call_byte_count(process_)](
                  KeySpace& keys, Time) {
         Result<cluster::KeyValue> entry = keys.get_entry(key);
         if (entry) byte_count += count_bytes(*entry);
@@ -227,7 +262,7 @@ Future<Result<cluster::KeyValue>> EtcdClient::get(std::string key) {
 
 Future<Result<cluster::RangePage>> EtcdClient::get_range(cluster::RangeRequest request) {
   return send_request<cluster::RangePage>(
-      false, [range = std::move(request),
+      kRead, [range = std::move(request),
               &byte_count = etcd_.network_.get_call_byte_count(process_)](KeySpace& keys, Time) {
         Result<cluster::RangePage> page = keys.get_range(range);
         if (!page) return page;
@@ -240,24 +275,22 @@ Future<Result<cluster::Revision>> EtcdClient::commit(cluster::Transaction transa
   for (const cluster::Transaction::Put& put : transaction.puts)
     etcd_.network_.get_call_byte_count(process_) += count_bytes(put);
   return send_request<cluster::Revision>(
-      true, [write = std::move(transaction)](KeySpace& keys, Time) { return keys.commit(write); });
+      kWrite,
+      [write = std::move(transaction)](KeySpace& keys, Time) { return keys.commit(write); });
 }
 
 Future<Result<cluster::LeaseId>> EtcdClient::grant_lease(Duration time_to_live) {
   return send_request<cluster::LeaseId>(
-      true, [=](KeySpace& keys, Time now) { return keys.grant_lease(now, time_to_live); });
+      kWrite, [=](KeySpace& keys, Time now) { return keys.grant_lease(now, time_to_live); });
 }
 
 Future<Status> EtcdClient::renew_lease(cluster::LeaseId lease_id) {
-  return selector_.call_until<Unit>(
-      process_.now() + kTimeout,
-      make_sender<Unit>(false,
-                        [=](KeySpace& keys, Time now) { return keys.renew_lease(now, lease_id); }),
-      cluster::MemberSelector::Idempotency::kIdempotent);
+  return selector_.call_without_window<Unit>(make_sender<Unit>(
+      kRenewal, [=](KeySpace& keys, Time now) { return keys.renew_lease(now, lease_id); }));
 }
 
 Future<Status> EtcdClient::compact_history(cluster::Revision revision) {
-  return send_request<Unit>(true, [revision](KeySpace& keys, Time) {
+  return send_request<Unit>(kWrite, [revision](KeySpace& keys, Time) {
     keys.compact_history(revision);
     return Status();
   });

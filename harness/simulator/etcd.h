@@ -11,9 +11,9 @@ namespace cuckoo::simulator {
 
 /// An etcd cluster as its clients see it. Members run on the hosts "etcd-0", "etcd-1" and so on,
 /// and can be killed, paused and partitioned. It serves while a leader reaches a majority; an
-/// election takes 1 to 2 s and extends every lease. A request made without a leader is either lost
-/// or applied after the election, possibly after its client has timed out. History older than 30 s
-/// is compacted.
+/// election takes 1 to 2 s and extends every lease. A request made without a leader is either
+/// dropped or applied after the election, possibly after its client has timed out. Only a dropped
+/// read gets an error. History older than 30 s is compacted.
 class Etcd {
  public:
   explicit Etcd(Network& network, size_t member_count = 3);
@@ -40,6 +40,15 @@ class Etcd {
 
  private:
   friend class EtcdClient;
+  enum class RequestKind { kRead, kWrite, kRenewal };
+  struct Request {
+    RequestKind kind = RequestKind::kRead;
+    /// A member without a leader drops the request from then on.
+    Time deadline;
+    SeededRandom random;
+    std::function<void()> apply;
+    std::function<void()> refuse;
+  };
   struct Watch {
     Process* client = nullptr;
     Process* member = nullptr;
@@ -56,8 +65,7 @@ class Etcd {
   void run_timers();
   void run_election();
   void enqueue_request(Process& member, std::function<void()> execute);
-  void execute_request(Process& member, bool is_write, Time deadline, SeededRandom random,
-                       std::function<void()> apply);
+  void execute_request(Process& member, Request request);
   void notify_watches();
 
   Network& network_;
@@ -65,6 +73,7 @@ class Etcd {
   Process& timers_;
   std::vector<Process*> members_;
   Process* leader_ = nullptr;
+  uint64_t term_ = 1;
   std::optional<Time> election_time_;
   Duration commit_delay_{};
   Duration service_time_{};
@@ -98,6 +107,7 @@ class EtcdClient final : public cluster::KeyValueStore, public cluster::EtcdConn
   Future<Result<MemberStatus>> read_member_status() override;
 
  private:
+  using enum Etcd::RequestKind;
   struct Connection {
     const Process* member = nullptr;
     uint64_t number = 0;
@@ -106,10 +116,14 @@ class EtcdClient final : public cluster::KeyValueStore, public cluster::EtcdConn
   /// Connections that open at one instant lead to one etcd, and share a number.
   void open_connections(size_t target_index);
   template <typename T>
-  Future<Result<T>> send_request(bool is_write, std::function<Result<T>(KeySpace&, Time)> apply);
+  Future<Result<T>> send_request(Etcd::RequestKind kind,
+                                 std::function<Result<T>(KeySpace&, Time)> apply);
   template <typename T>
-  cluster::MemberSelector::Sender<T> make_sender(bool is_write,
+  cluster::MemberSelector::Sender<T> make_sender(Etcd::RequestKind kind,
                                                  std::function<Result<T>(KeySpace&, Time)> apply);
+  Future<Status> send_probe(size_t member_index, Duration timeout);
+  /// Fails `outcome` once the host of `member` runs a new process, which resets the connection.
+  Detached monitor_restart(size_t member_index, const Process& member, Promise<Status> outcome);
   void monitor_watch(const std::shared_ptr<Etcd::Watch>& watch);
 
   Etcd& etcd_;

@@ -70,6 +70,10 @@ Time Network::draw_arrival_time(const Process& source, const Process& destinatio
     release_time = std::max(
         {find_release_time(from, from), find_release_time(from, to), find_release_time(to, to)});
   }
+  if (!link_delays_.empty()) {
+    const auto link = link_delays_.find({source.get_host(), destination.get_host()});
+    if (link != link_delays_.end()) release_time += link->second;
+  }
   return release_time + 50us + Duration(random.draw_index(200'000));
 }
 

@@ -49,6 +49,12 @@ class Network {
   void heal_partition(PartitionId partition_id) { partitions_.erase(partition_id); }
   [[nodiscard]] bool can_reach(const Process& source, const Process& destination) const;
 
+  /// Adds `delay` to all traffic from `source_host` to `destination_host`.
+  void set_link_delay(const std::string& source_host, const std::string& destination_host,
+                      Duration delay) {
+    link_delays_[{source_host, destination_host}] = delay;
+  }
+
   /// From now on, all traffic of each host, and each direction between two hosts, is held at random
   /// times, as on overloaded machines. Lengths follow a Pareto law of shape 2 from 5 ms.
   void enable_stalls(StallOptions options) { stall_options_ = options; }
@@ -124,6 +130,8 @@ class Network {
   std::map<PartitionId, Partition> partitions_;
   PartitionId partition_count_ = 0;
   std::map<std::pair<Process*, Process*>, Connection> connections_;
+  /// By source and destination host.
+  std::map<std::pair<std::string, std::string>, Duration> link_delays_;
   std::optional<StallOptions> stall_options_;
   /// By source and destination host. The stalls of a whole host have its name twice.
   std::map<std::pair<std::string, std::string>, Stall> stalls_;

@@ -2,7 +2,9 @@
 
 #include <cmath>
 
+#include "base/log.h"
 #include "cluster/commit_merger.h"
+#include "cluster/member_selector.h"
 
 namespace cuckoo::cluster {
 namespace {
@@ -14,9 +16,18 @@ constexpr double kWriteRatePerRelay = 4000;
 /// An indexer of an earlier protocol revision cannot read the events of a merged transaction.
 constexpr uint32_t kRelayedBatchesRevision = 1;
 constexpr Duration kRelayProbeDelay = 150ms;
-constexpr Duration kRelayProbeTimeout = 150ms;
 /// A later failure is etcd's own timeout, and direct, unbatched writes would add to its load.
 constexpr Duration kMaxDirectResendAge = 500ms;
+/// A relay that commits within this time is kept, however fast another path is.
+constexpr Duration kMaxHealthyLatency = 300ms;
+/// While etcd is slow, all nodes together compare their paths at most 100 times a second.
+constexpr Duration kPathComparisonIntervalPerNode = 10ms;
+constexpr Duration kMinPathComparisonInterval = 1s;
+
+/// False for an error of the path, which says nothing about the transaction.
+bool is_decided(const Result<Revision>& result) {
+  return result || result.has_error(ErrorCode::kConflict) || result.has_error(ErrorCode::kNotFound);
+}
 
 /// True if at most one copy commits, and a paused relay may send that arbitrarily late. A key that
 /// is written never returns to an earlier revision, except to 0 by its deletion.
@@ -55,10 +66,13 @@ struct RelayContext {
 
 Future<Result<pb::RelayedCommitResult>> commit_for_node(std::shared_ptr<RelayContext> relay,
                                                         pb::RelayedTransaction request) {
-  if (!relay->directory.is_connected())
-    co_return Error{ErrorCode::kUnavailable, "the commit relay cannot reach etcd"};
   pb::RelayedCommitResult result;
-  if (request.conditions().empty()) co_return result;
+  // A write waits for etcd, as it would on its own node. Only that node knows whether it could
+  // reach etcd itself.
+  if (request.conditions().empty()) {
+    if (relay->directory.is_connected()) co_return result;
+    co_return Error{ErrorCode::kUnavailable, "the commit relay cannot reach etcd"};
+  }
   Transaction transaction{.deletes = {request.deletes().begin(), request.deletes().end()}};
   for (const pb::RelayedTransaction::Condition& condition : request.conditions())
     transaction.conditions.push_back({condition.key(), condition.expected_revision()});
@@ -84,23 +98,36 @@ void serve_relayed_commits(Environment environment, const NodeDirectory& directo
 }
 
 Future<Result<Revision>> RelayingStore::commit(Transaction transaction) {
+  const double cluster_write_rate = record_write();
   // A coordinator may be a relay itself, and relays could pass a commit around for ever.
-  const double cluster_write_rate =
-      directory_.get_self().role() == pb::NODE_ROLE_COORDINATOR ? 0 : record_write();
-  if (cluster_write_rate < kMinClusterWriteRate || environment_.scheduler.now() < direct_until_ ||
-      !is_relayable(transaction) || !environment_.etcd_guard.is_usable() ||
-      roles_.list_relays().empty())
+  if (directory_.get_self().role() == pb::NODE_ROLE_COORDINATOR ||
+      cluster_write_rate < min_cluster_write_rate_ || !is_relayable(transaction) ||
+      !environment_.etcd_guard.is_usable())
     return store_.commit(std::move(transaction));
-  const std::vector<std::string>& relays = roles_.list_relays();
-  const size_t relay_count =
-      std::min(relays.size(), 1 + static_cast<size_t>(cluster_write_rate / kWriteRatePerRelay));
-  // The last relays are the least likely to be indexers too.
-  const size_t index = relays.size() - 1 - directory_.get_self().incarnation() % relay_count;
+  needed_relay_count_ = 1 + static_cast<size_t>(cluster_write_rate / kWriteRatePerRelay);
+  std::string address = select_path();
+  if (address.empty()) return store_.commit(std::move(transaction));
   // The relay can be in a later incarnation.
   environment_.etcd_guard.add_incarnation_condition(transaction);
   const Outcome outcome;
-  commit_through_relay(relays[index], std::move(transaction), outcome);
+  commit_through_relay(std::move(address), std::move(transaction), outcome);
   return outcome.get_future();
+}
+
+// The last relays are the least likely to be indexers too. All nodes that leave one go to the same
+// next one, so its batches are as large.
+std::string RelayingStore::select_path(const std::string& excluded_address) {
+  const std::vector<std::string>& addresses = roles_.list_relays();
+  const size_t count = addresses.size();
+  for (size_t offset = 0; offset < count; ++offset) {
+    const size_t rank =
+        directory_.get_self().incarnation() % std::min(count, needed_relay_count_) + offset;
+    const std::string& address = addresses[count - 1 - rank % count];
+    const std::optional<Time> recheck_time = relays_[address].recheck_time;
+    if (!recheck_time && address != excluded_address) return address;
+    if (recheck_time && *recheck_time <= environment_.scheduler.now()) recheck_relay(address);
+  }
+  return {};
 }
 
 double RelayingStore::record_write() {
@@ -117,12 +144,20 @@ Detached RelayingStore::commit_through_relay(std::string address, Transaction tr
                                              Outcome outcome) {
   Scheduler& scheduler = environment_.scheduler;
   const Time start_time = scheduler.now();
-  auto reply = call_relay(address, transaction);
-  const Result<Revision> relayed = co_await reply;
-  const bool is_decided = relayed || relayed.has_error(ErrorCode::kConflict);
-  if (is_decided || scheduler.now() > start_time + kMaxDirectResendAge)
+  Relay& relay = relays_[address];
+  const uint64_t write_number = ++relayed_write_count_;
+  const Outcome reply = relay.replies[write_number];
+  call_relay(address, transaction).then([reply](const Result<Revision>& result) {
+    reply.resolve(result);
+  });
+  monitor_write(address, reply);
+  const Result<Revision> relayed = co_await reply.get_future();
+  relay.replies.erase(write_number);
+  const Duration age = scheduler.now() - start_time;
+  if (is_decided(relayed)) co_return outcome.resolve(relayed);
+  if (age <= kMaxDirectResendAge) avoid_relay(address, relayed.error().message);
+  if (!relay.recheck_time || age > kTimeout - kMaxDirectResendAge)
     co_return outcome.resolve(relayed);
-  direct_until_ = scheduler.now() + kDirectPeriodAfterFailure;
   scheduler.schedule_at(start_time + kTimeout, [outcome] {
     outcome.resolve(Error{ErrorCode::kUnknownOutcome, "the write to etcd timed out"});
   });
@@ -132,33 +167,93 @@ Detached RelayingStore::commit_through_relay(std::string address, Transaction tr
   outcome.resolve(direct || !relayed.has_error(ErrorCode::kUnknownOutcome) ? direct : relayed);
 }
 
-Future<Result<Revision>> RelayingStore::call_relay(const std::string& address,
+Future<Result<Revision>> RelayingStore::call_relay(std::string address,
                                                    const Transaction& transaction) {
-  const Outcome reply;
-  environment_.transport
-      .call<pb::RelayedCommitResult>(address, encode_relayed_transaction(transaction), kTimeout)
-      .then([this, reply](const Result<pb::RelayedCommitResult>& result) {
-        if (result) last_reply_time_ = environment_.scheduler.now();
-        reply.resolve(result ? Result<Revision>(result->revision()) : result.error());
-      });
-  monitor_relay(address, reply);
-  return reply.get_future();
+  auto reply = environment_.transport.call<pb::RelayedCommitResult>(
+      address, encode_relayed_transaction(transaction), kTimeout);
+  const Result<pb::RelayedCommitResult> result = co_await reply;
+  if (!result) co_return result.error();
+  relays_[address].last_reply_time = environment_.scheduler.now();
+  co_return result->revision();
 }
 
-Detached RelayingStore::monitor_relay(std::string address, Outcome reply) {
-  const pb::RelayedTransaction probe;
-  while (true) {
-    co_await environment_.scheduler.sleep_for(kRelayProbeDelay);
+Detached RelayingStore::monitor_write(std::string address, Outcome reply) {
+  Scheduler& scheduler = environment_.scheduler;
+  const Relay& relay = relays_[address];
+  for (const Time start_time = scheduler.now();;) {
+    co_await scheduler.sleep_for(kRelayProbeDelay);
     if (reply.get_future().is_ready()) co_return;
-    if (last_reply_time_ > environment_.scheduler.now() - kRelayProbeDelay) continue;
-    const auto answer = co_await environment_.transport.call<pb::RelayedCommitResult>(
-        address, probe, kRelayProbeTimeout);
-    if (!answer) {
-      direct_until_ = environment_.scheduler.now() + kDirectPeriodAfterFailure;
-      co_return reply.resolve(Error{ErrorCode::kUnknownOutcome, answer.error().message});
-    }
-    last_reply_time_ = environment_.scheduler.now();
+    const Time now = scheduler.now();
+    if (relay.recheck_time && now > start_time + kMaxDirectResendAge)
+      co_return reply.resolve(Error{ErrorCode::kUnknownOutcome, "the commit relay is slow"});
+    if (!relay.is_probing && now - kRelayProbeDelay >= relay.last_reply_time) probe_relay(address);
+    if (!relay.recheck_time && now >= next_comparison_time_)
+      compare_paths(address, reply, start_time);
   }
+}
+
+Detached RelayingStore::probe_relay(std::string address) {
+  Relay& relay = relays_[address];
+  relay.is_probing = true;
+  const pb::RelayedTransaction probe;
+  const Duration timeout =
+      std::max(kRelayProbeDelay, get_slow_call_threshold(directory_.get_nodes().size()) / 2);
+  const auto answer =
+      co_await environment_.transport.call<pb::RelayedCommitResult>(address, probe, timeout);
+  relay.is_probing = false;
+  const bool is_silent = !answer && !answer.has_error(ErrorCode::kUnavailable);
+  if (!is_silent) relay.last_reply_time = environment_.scheduler.now();
+  // After an outage of etcd, this node can renew its lease just before the relay does.
+  const bool was_cut_from_etcd =
+      std::exchange(relay.is_cut_from_etcd, !answer && !directory_.is_renewal_overdue());
+  if (!is_silent && !(was_cut_from_etcd && relay.is_cut_from_etcd)) co_return;
+  avoid_relay(address, answer.error().message);
+  for (const auto& [write_number, reply] : std::exchange(relay.replies, {}))
+    reply.resolve(Error{ErrorCode::kUnknownOutcome, answer.error().message});
+}
+
+Detached RelayingStore::compare_paths(std::string address, Outcome reply, Time start_time) {
+  Scheduler& scheduler = environment_.scheduler;
+  next_comparison_time_ = Time::max();
+  const std::optional<Duration> latency = co_await measure_path(select_path(address));
+  next_comparison_time_ = scheduler.now() + std::max<Duration>(kMinPathComparisonInterval,
+                                                               kPathComparisonIntervalPerNode *
+                                                                   directory_.get_nodes().size());
+  if (!latency) co_return;
+  co_await scheduler.sleep_for(
+      std::max(2 * *latency, start_time + kMaxHealthyLatency - scheduler.now()));
+  if (!reply.get_future().is_ready()) avoid_relay(address, "another path commits much faster");
+}
+
+Detached RelayingStore::recheck_relay(std::string address) {
+  Relay& relay = relays_[address];
+  relay.recheck_time = environment_.scheduler.now() + kRecheckInterval;
+  const std::optional<Duration> latency = co_await measure_path(address);
+  if (!latency) co_return;
+  if (*latency > kMaxHealthyLatency) {
+    const std::optional<Duration> current_latency = co_await measure_path(select_path(address));
+    if (current_latency && *latency > 2 * *current_latency) co_return;
+  }
+  relay.recheck_time.reset();
+  relay.is_cut_from_etcd = false;
+}
+
+// It passes through the Raft log like any commit, and makes no revision.
+Future<std::optional<Duration>> RelayingStore::measure_path(std::string address) {
+  Transaction transaction;
+  environment_.etcd_guard.add_incarnation_condition(transaction);
+  const Time start_time = environment_.scheduler.now();
+  auto commit = address.empty() ? store_.commit(transaction) : call_relay(address, transaction);
+  const Result<Revision> revision = co_await commit;
+  if (is_decided(revision)) co_return environment_.scheduler.now() - start_time;
+  co_return std::nullopt;
+}
+
+void RelayingStore::avoid_relay(const std::string& address, std::string_view reason) {
+  std::optional<Time>& recheck_time = relays_[address].recheck_time;
+  if (recheck_time) return;
+  log_info("leaving the commit relay at {}: {}", address, reason);
+  recheck_time = environment_.scheduler.now() + kRecheckInterval;
 }
 
 }  // namespace cuckoo::cluster

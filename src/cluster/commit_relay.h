@@ -10,17 +10,23 @@ void serve_relayed_commits(Environment environment, const NodeDirectory& directo
 
 /// In a busy cluster, sends conditional writes through one of a few coordinators, whose group
 /// commit then spans nodes. etcd's cost is mostly per request, and a single node writes too rarely
-/// to fill a batch (journal/control-plane-cost.md). After any failure of the relay, and for every
-/// other call, it uses `environment.key_value_store`.
+/// to fill a batch (journal/control-plane-cost.md). It leaves a relay that fails, is silent or
+/// is measured to be much slower than the next one (journal/etcd-path.md). Without a usable relay,
+/// and for every other call, it uses `environment.key_value_store`.
 class RelayingStore final : public KeyValueStore {
  public:
   /// In writes per second, estimated as this node's rate times the node count. Below it, the
   /// relay's batches would hold about one write.
   static constexpr double kMinClusterWriteRate = 100;
-  static constexpr Duration kDirectPeriodAfterFailure = 5s;
+  /// The spacing of the checks of a relay that the node has left.
+  static constexpr Duration kRecheckInterval = 5s;
 
-  RelayingStore(Environment environment, const NodeDirectory& directory)
-      : environment_(environment), directory_(directory), roles_(directory) {}
+  RelayingStore(Environment environment, const NodeDirectory& directory,
+                double min_cluster_write_rate = kMinClusterWriteRate)
+      : environment_(environment),
+        directory_(directory),
+        roles_(directory),
+        min_cluster_write_rate_(min_cluster_write_rate) {}
 
   Future<Result<Revision>> commit(Transaction transaction) override;
 
@@ -42,22 +48,48 @@ class RelayingStore final : public KeyValueStore {
  private:
   using Outcome = Promise<Result<Revision>>;
 
+  struct Relay {
+    /// Set while the node avoids the relay.
+    std::optional<Time> recheck_time;
+    Time last_reply_time = Time::min();
+    bool is_probing = false;
+    /// The last probe found the relay cut from etcd, and this node not.
+    bool is_cut_from_etcd = false;
+    /// Of the unanswered writes, by number.
+    std::map<uint64_t, Outcome> replies;
+  };
+
   /// Returns the cluster's estimated writes per second before this one.
   double record_write();
+  /// Returns the address of this node's first relay that is neither avoided nor
+  /// `excluded_address`, or an empty string for the direct path.
+  std::string select_path(const std::string& excluded_address = {});
   Detached commit_through_relay(std::string address, Transaction transaction, Outcome outcome);
-  Future<Result<Revision>> call_relay(const std::string& address, const Transaction& transaction);
-  /// Fails `reply` if the relay goes silent, which a slow etcd does not cause.
-  Detached monitor_relay(std::string address, Outcome reply);
+  Future<Result<Revision>> call_relay(std::string address, const Transaction& transaction);
+  /// Fails `reply` if the write is to be repeated directly, which a slow etcd does not cause.
+  Detached monitor_write(std::string address, Outcome reply);
+  Detached probe_relay(std::string address);
+  /// Avoids the relay if another path commits much faster than the write behind `reply`.
+  Detached compare_paths(std::string address, Outcome reply, Time start_time);
+  Detached recheck_relay(std::string address);
+  /// Returns the latency of a commit that writes nothing, unless that fails.
+  Future<std::optional<Duration>> measure_path(std::string address);
+  void avoid_relay(const std::string& address, std::string_view reason);
 
   Environment environment_;
   KeyValueStore& store_ = environment_.key_value_store;
   const NodeDirectory& directory_;
   CoordinatorRoles roles_;
+  const double min_cluster_write_rate_;
   /// This node's writes per second, as an exponential moving average at `last_write_time_`.
   double write_rate_ = 0;
   Time last_write_time_ = environment_.scheduler.now();
-  Time direct_until_ = Time::min();
-  Time last_reply_time_ = Time::min();
+  /// The number of relays that the cluster's write rate needs.
+  size_t needed_relay_count_ = 1;
+  /// By address.
+  std::map<std::string, Relay> relays_;
+  uint64_t relayed_write_count_ = 0;
+  Time next_comparison_time_ = Time::min();
 };
 
 }  // namespace cuckoo::cluster

@@ -43,6 +43,23 @@ class CommitRelayTest : public testing::Test {
     simulation.network.add_partition({"writer"}, {"etcd-0", "etcd-1", "etcd-2"});
   }
 
+  void delay_link_to_etcd(const std::string& host, Duration delay) {
+    for (const char* member : {"etcd-0", "etcd-1", "etcd-2"})
+      simulation.network.set_link_delay(host, member, delay);
+  }
+
+  /// Returns whether a write succeeds without this node's own connections to etcd.
+  bool is_write_relayed() {
+    const auto partition =
+        simulation.network.add_partition({"writer"}, {"etcd-0", "etcd-1", "etcd-2"});
+    // These restore the write rate at which a relay is used.
+    for (int index = 0; index < 20; ++index) store.commit({.puts = {{"other"}}});
+    const Result<Revision> result = swap_value("value", revision);
+    if (result) revision = *result;
+    simulation.network.heal_partition(partition);
+    return static_cast<bool>(result);
+  }
+
   simulator::Simulation simulation;
   simulator::World& world = simulation.world;
   TestNode relay{simulation, "relay", pb::NODE_ROLE_COORDINATOR};
@@ -149,6 +166,40 @@ TEST_F(CommitRelayTest, TimeoutOfEtcdIsNoFailureOfTheRelay) {
   // These restore the write rate at which a relay is used.
   for (int index = 0; index < 20; ++index) store.commit({.puts = {{"other"}}});
   EXPECT_TRUE(swap_value("new", revision));
+}
+
+TEST_F(CommitRelayTest, StallOfEtcdIsNoFailureOfTheRelay) {
+  write_for_five_seconds(20ms);
+  for (size_t index = 0; index < 3; ++index) simulation.etcd.get_member(index).stall_for(900ms);
+  revision = *swap_value("new", revision);
+  EXPECT_TRUE(is_write_relayed());
+}
+
+TEST_F(CommitRelayTest, RelayWithASlowLinkIsAvoidedUntilItRecovers) {
+  write_for_five_seconds(20ms);
+  delay_link_to_etcd("relay", 400ms);
+  revision = *swap_value("slow", revision);
+  for (int index = 0; index < 1000; ++index) {
+    revision = *swap_value("value", revision, 10ms);
+    world.run_for(20ms);
+  }
+  delay_link_to_etcd("relay", 0ms);
+  for (int count = 0; count < 2; ++count) write_for_five_seconds(20ms);
+  EXPECT_TRUE(is_write_relayed());
+}
+
+TEST_F(CommitRelayTest, NodeLeavesASlowOrCutRelayForTheNextOne) {
+  TestNode last_relay{simulation, "last-relay", pb::NODE_ROLE_COORDINATOR};
+  serve_relayed_commits(last_relay.node.get_environment(), last_relay.directory);
+  for (const Duration delay : {400ms, 900ms, 5000ms}) {
+    for (int count = 0; count < 3; ++count) write_for_five_seconds(20ms);
+    delay_link_to_etcd("last-relay", delay);
+    revision = *swap_value("slow", revision, 650ms);
+    revision = *swap_value("quick", revision, 30ms);
+    EXPECT_TRUE(is_write_relayed());
+    delay_link_to_etcd("last-relay", 0ms);
+  }
+  world.kill_all();
 }
 
 }  // namespace

@@ -3,10 +3,9 @@
 #include <algorithm>
 #include <array>
 #include <map>
-#include <set>
+#include <optional>
 
-#include "base/scheduler.h"
-#include "base/semaphore.h"
+#include "cluster/call_window.h"
 #include "cluster/key_value_store.h"
 
 namespace cuckoo::cluster {
@@ -17,8 +16,10 @@ inline Duration get_slow_call_threshold(size_t node_count) {
   return std::clamp<Duration>(2ms * node_count, 150ms, 600ms);
 }
 
-/// Sends requests to one etcd member at a time. When a call fails or is slow, it probes the members
-/// and moves to one that can reach a quorum. Must live as long as the event loop runs.
+/// Sends requests to one etcd member at a time. It leaves that member only for one that is measured
+/// to be better, and gives up a request before its deadline only on evidence that it is lost. So a
+/// delay that all members share changes nothing (journal/etcd-path.md). Must live as long as the
+/// event loop runs.
 class MemberSelector {
  public:
   /// Whether a request may be sent again when its outcome is unknown.
@@ -35,68 +36,30 @@ class MemberSelector {
   Future<Result<T>> call(Sender<T> send_request, Idempotency idempotency,
                          Duration timeout = KeyValueStore::kTimeout) {
     const Time deadline = scheduler_.now() + timeout;
-    Semaphore& window = windows_[static_cast<size_t>(idempotency)];
+    CallClass& call_class = idempotency == Idempotency::kIdempotent ? reads_ : writes_;
     // A call that started with little of its timeout left would fail, and shrink the window
     // further.
-    const bool has_permit = co_await window.acquire_permit(KeyValueStore::kTimeout / 2);
+    const bool has_permit = co_await call_class.window.acquire_permit(KeyValueStore::kTimeout / 2);
     if (!has_permit)
       co_return Error{ErrorCode::kUnavailable, "etcd is unavailable: earlier calls are unanswered"};
-    Future<Result<T>> completion = call_until(deadline, std::move(send_request), idempotency);
+    Future<Result<T>> completion = call_until(deadline, std::move(send_request), call_class);
     Result<T> reply = co_await completion;
-    window.release_permit();
+    call_class.window.release_permit();
     co_return reply;
   }
 
-  /// Bypasses the window, for calls whose rate is bounded and that must not queue: lease renewals.
+  /// For lease renewals, whose rate is bounded and which must not queue behind other calls.
   template <typename T>
-  Future<Result<T>> call_until(Time deadline, Sender<T> send_request, Idempotency idempotency) {
-    constexpr Duration kRetryDelay = 50ms;
-    while (true) {
-      monitor_next_operation();
-      const Time start = scheduler_.now();
-      Duration& attempt_timeout = attempt_timeouts_[static_cast<size_t>(idempotency)];
-      Result<T> reply = co_await make_abortable(send_request(
-          member_index_, std::min(attempt_timeout + 2 * queue_delay_, deadline - start)));
-      attempt_timeout = std::max(kMinAttemptTimeout, 3 * (scheduler_.now() - start));
-
-      const bool is_unknown = reply.has_error(ErrorCode::kUnknownOutcome);
-      const bool is_answered = !is_unknown && !reply.has_error(ErrorCode::kUnavailable);
-      if (is_answered) record_answer(start);
-      resize_windows(is_answered);
-      if (is_answered) co_return reply;
-      if (is_unknown && idempotency == Idempotency::kAtMostOnce) co_return reply;
-      if (scheduler_.now() + 2 * kRetryDelay > deadline) {
-        co_return Error{ErrorCode::kUnavailable, "etcd is unavailable: " + reply.error().message};
-      }
-      co_await scheduler_.sleep_for(kRetryDelay);
-    }
+  Future<Result<T>> call_without_window(Sender<T> send_request,
+                                        Duration timeout = KeyValueStore::kTimeout) {
+    return call_until(scheduler_.now() + timeout, std::move(send_request), renewals_);
   }
 
-  /// Fails `operation`, which waits for the current member, once that member is found to have lost
-  /// it. An operation that `outlasts_elections`, such as a watch, fails only if the member changes.
-  template <typename T>
-  Future<Result<T>> make_abortable(Future<Result<T>> operation, bool outlasts_elections = false) {
-    const Promise<Result<T>> promise;
-    const uint64_t operation_id = ++operation_count_;
-    abort_functions_[operation_id] = [promise] {
-      promise.resolve(Error{ErrorCode::kUnknownOutcome, "the etcd member is unresponsive"});
-    };
-    if (outlasts_elections) lasting_operation_ids_.insert(operation_id);
-    operation.then([this, promise, operation_id](Result<T> result) {
-      const bool has_failed =
-          result.has_error(ErrorCode::kUnknownOutcome) || result.has_error(ErrorCode::kUnavailable);
-      lasting_operation_ids_.erase(operation_id);
-      if (abort_functions_.erase(operation_id) != 0) {
-        if (has_failed) {
-          probe_members();
-        } else {
-          last_answer_time_ = scheduler_.now();
-        }
-      }
-      promise.resolve(std::move(result));
-    });
-    return promise.get_future();
-  }
+  /// Fails `watch`, which runs on the current member, when the member changes.
+  Future<Status> make_abortable(Future<Status> watch);
+
+  /// Call with the Raft term of each response, before that response resolves its call.
+  void record_term(size_t member_index, uint64_t term);
 
   [[nodiscard]] size_t get_member_index() const { return member_index_; }
 
@@ -111,54 +74,108 @@ class MemberSelector {
   [[nodiscard]] size_t get_node_count() const { return count_nodes_(); }
 
  private:
-  static constexpr size_t kMinWindowSize = 4;
-  static constexpr size_t kMaxWindowSize = 1024;
-  /// Above the 650 ms commits with which commands must still apply in time.
-  static constexpr Duration kMinAttemptTimeout = 700ms;
+  /// Reads, writes and renewals take different paths through etcd, so each has its own statistics.
+  struct CallClass {
+    CallWindow window;
+    /// Of the last two answers.
+    std::array<Duration, 2> latencies{};
+    /// Of the last attempt, answered or not.
+    Duration attempt_duration{};
+    Time last_answer_time = Time::min();
 
-  struct Probe {
-    /// Operations that began before a failed probe of their member are lost or in TCP backoff.
-    uint64_t last_lost_operation_id = 0;
-    bool has_started = false;
+    [[nodiscard]] Duration get_typical_latency() const { return std::ranges::min(latencies); }
   };
 
-  [[nodiscard]] Duration get_threshold() const {
-    return get_slow_call_threshold(count_nodes_()) + 2 * queue_delay_;
+  struct Operation {
+    /// Null for a watch.
+    CallClass* call_class = nullptr;
+    Time start_time;
+    std::function<void()> abort;
+  };
+
+  /// A comparison of the members, with at most one unanswered probe for each.
+  struct Search {
+    Time start_time;
+    /// Of the current member's unanswered probe.
+    std::optional<Time> own_probe_time;
+    /// Another member that has answered its last probe.
+    std::optional<size_t> working_index;
+    /// Another member that was much faster, while the current one answered calls.
+    std::optional<size_t> faster_index;
+  };
+
+  static bool is_unanswered(const auto& reply) {
+    return reply.has_error(ErrorCode::kUnknownOutcome) || reply.has_error(ErrorCode::kUnavailable);
   }
-  /// A request that was sent at `start_time` has just been answered.
-  void record_answer(Time start_time);
-  void resize_windows(bool is_answered);
-  void monitor_next_operation();
-  Detached probe_members();
-  Detached probe_member(size_t index);
-  void finish_probe(size_t healthy_index);
-  Detached abort_lost_operations();
-  void abort_operations(uint64_t last_lost_operation_id);
+
+  template <typename T>
+  Future<Result<T>> call_until(Time deadline, Sender<T> send_request, CallClass& call_class) {
+    constexpr Duration kRetryDelay = 50ms;
+    while (true) {
+      const CallWindow::Attempt attempt = call_class.window.start_attempt();
+      Result<T> reply = co_await track_operation(
+          send_request(member_index_, deadline - attempt.start_time), &call_class);
+      call_class.window.finish_attempt(attempt, !is_unanswered(reply), is_queue_shared());
+      if (!is_unanswered(reply)) co_return reply;
+      if (reply.has_error(ErrorCode::kUnknownOutcome) && &call_class == &writes_) co_return reply;
+      if (scheduler_.now() + 2 * kRetryDelay > deadline) {
+        co_return Error{ErrorCode::kUnavailable, "etcd is unavailable: " + reply.error().message};
+      }
+      co_await scheduler_.sleep_for(kRetryDelay);
+    }
+  }
+
+  template <typename T>
+  Future<Result<T>> track_operation(Future<Result<T>> reply, CallClass* call_class) {
+    const Promise<Result<T>> promise;
+    const uint64_t operation_id = add_operation(call_class, [promise] {
+      promise.resolve(Error{ErrorCode::kUnknownOutcome, "the etcd member is unresponsive"});
+    });
+    reply.then([this, promise, operation_id](Result<T> result) {
+      finish_operation(operation_id, !is_unanswered(result));
+      promise.resolve(std::move(result));
+    });
+    return promise.get_future();
+  }
+
+  /// After this long without an answer of its class, a call starts a search.
+  [[nodiscard]] Duration get_threshold(const CallClass& call_class) const;
+  /// After this long, a call that a quick request overtakes is lost.
+  static Duration get_loss_timeout(const CallClass& call_class);
+  /// True if even renewals, which wait for no disk, are slow.
+  [[nodiscard]] bool is_queue_shared() const;
+
+  uint64_t add_operation(CallClass* call_class, std::function<void()> abort);
+  void finish_operation(uint64_t operation_id, bool is_answered);
+  Detached monitor_operation(uint64_t operation_id);
+  void abort_operations(const std::function<bool(const Operation&)>& is_lost);
+  void abort_overtaken_calls(Time answered_start_time);
+
+  void start_search();
+  [[nodiscard]] Duration get_probe_interval(const Search& search) const;
+  Detached probe_own_member(std::shared_ptr<Search> search);
+  Detached probe_other_member(std::shared_ptr<Search> search, size_t index);
+  void finish_search(size_t selected_index);
 
   Scheduler& scheduler_;
-  /// By Idempotency, so that slow writes cannot take the slots of reads.
-  /// Congestion control. Each unanswered attempt halves the number of concurrent calls, and each
-  /// answer raises it by one. Otherwise every room retries during an election, and that load keeps
-  /// etcd from recovering (journal/peak.md).
-  std::array<Semaphore, 2> windows_{{{scheduler_, kMaxWindowSize}, {scheduler_, kMaxWindowSize}}};
+  CallClass reads_{CallWindow(scheduler_)};
+  CallClass writes_{CallWindow(scheduler_)};
+  CallClass renewals_{CallWindow(scheduler_)};
   const size_t member_count_;
   size_t member_index_;
   const Sender<Unit> send_probe_;
   std::function<size_t()> count_nodes_ = [] { return 1; };
   /// Null unless the members are being probed.
-  std::shared_ptr<Probe> probe_;
-  /// Each function fails one operation that waits for the current member.
-  std::map<uint64_t, std::function<void()>> abort_functions_;
-  std::set<uint64_t> lasting_operation_ids_;
+  std::shared_ptr<Search> search_;
+  /// From then on, calls that are answered but slow start a search.
+  Time next_comparison_time_ = Time::min();
+  /// The consecutive searches that found a faster member.
+  int lost_comparison_count_ = 0;
+  /// Those that wait for the current member, by id and thus by start time.
+  std::map<uint64_t, Operation> operations_;
   uint64_t operation_count_ = 0;
-  Time last_answer_time_ = Time::min();
-  /// The last answer's latency while no request at all is answered quickly, and otherwise 0. Every
-  /// request then waits in etcd's queue, and probes and retries would only lengthen that.
-  Duration queue_delay_{};
-  Time last_quick_answer_time_ = scheduler_.now();
-  /// By Idempotency. etcd silently drops a request when its leader changes, so the timeout is short
-  /// unless requests have lately been slow.
-  std::array<Duration, 2> attempt_timeouts_{kMinAttemptTimeout, kMinAttemptTimeout};
+  /// Of the current member's last response, or 0.
+  uint64_t term_ = 0;
 };
 
 }  // namespace cuckoo::cluster

@@ -5,20 +5,30 @@ namespace cuckoo::cluster {
 Future<Status> ReadBarrier::run_read(Sender send_read, Duration timeout) {
   const Time start_time = scheduler_.now();
   const Time deadline = start_time + timeout;
-  for (bool needs_barrier = start_time >= send_time_ + kValidity;; needs_barrier = true) {
-    // A barrier that was sent before this read began serves only while it is valid.
+  for (bool needs_barrier = header_.term == 0;; needs_barrier = true) {
+    // No barrier has yet shown the member's term, or the previous response may have been stale.
     while (needs_barrier) {
       const Status status = co_await wait_for_barrier(deadline);
       if (!status) co_return status;
-      needs_barrier = send_time_ < start_time && scheduler_.now() >= send_time_ + kValidity;
+      needs_barrier = start_time >= send_time_ + kValidity;
     }
     const Header barrier = header_;
     const Time barrier_time = send_time_;
     Future<Result<Header>> reply = send_read(deadline - scheduler_.now());
+    // A barrier in the same term shows that the earlier one's leader still led at `start_time`.
+    bool is_same_leader = true;
+    while (start_time >= send_time_ + kValidity) {
+      const Status status = co_await wait_for_barrier(deadline);
+      if (!status) {
+        // `send_read` can refer to the caller's frame until it resolves.
+        std::ignore = co_await reply;
+        co_return status;
+      }
+      is_same_leader = header_.member_id == barrier.member_id && header_.term == barrier.term;
+    }
     const Result<Header> header = co_await reply;
     if (!header) co_return header.error();
-    const bool is_same_leader =
-        header->member_id == barrier.member_id && scheduler_.now() < barrier_time + kValidity;
+    is_same_leader &= header->member_id == barrier.member_id && header->term == barrier.term;
     if (header->revision >= barrier.revision && (barrier_time >= start_time || is_same_leader))
       co_return Status();
   }

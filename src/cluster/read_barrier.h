@@ -15,11 +15,14 @@ class ReadBarrier {
   struct Header {
     uint64_t member_id = 0;
     Revision revision = 0;
+    /// The member's Raft term, which is never 0.
+    uint64_t term = 0;
   };
   /// Returns the header of the response, within the timeout.
   using Sender = std::function<Future<Result<Header>>(Duration timeout)>;
 
-  /// No other leader is elected for an election timeout, 1 s, after a quorum accepted a barrier.
+  /// No other leader is elected for an election timeout, 1 s, after a quorum accepted a barrier. A
+  /// read must only hold what was committed before it began, so it may end later.
   static constexpr Duration kValidity = 500ms;
 
   ReadBarrier(Scheduler& scheduler, Sender send_barrier)

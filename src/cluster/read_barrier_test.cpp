@@ -23,6 +23,7 @@ class ReadBarrierTest : public testing::Test {
   Future<Revision> read_revision(std::deque<Header> stale_headers = {}, Duration delay = 1ms) {
     Header header;
     Future<Status> outcome = barrier.run_read([&](Duration) {
+      ++read_count;
       header = stale_headers.empty() ? current_header : stale_headers.front();
       if (!stale_headers.empty()) stale_headers.pop_front();
       return reply_after(std::exchange(delay, 1ms), header);
@@ -34,9 +35,10 @@ class ReadBarrierTest : public testing::Test {
   simulator::Simulation simulation;
   simulator::World& world = simulation.world;
   simulator::Process& process = world.create_process("node");
-  Header current_header{.member_id = 1, .revision = 10};
+  Header current_header{.member_id = 1, .revision = 10, .term = 2};
   Duration commit_latency = 5ms;
   int barrier_count = 0;
+  int read_count = 0;
   ReadBarrier barrier{process, [this](Duration) {
                         ++barrier_count;
                         return reply_after(commit_latency, current_header);
@@ -44,16 +46,33 @@ class ReadBarrierTest : public testing::Test {
 };
 
 TEST_F(ReadBarrierTest, DiscardsTheResponseOfAReplacedLeader) {
-  EXPECT_EQ(world.wait_for(read_revision({{1, 9}})), 10);
-  // The member pauses during a read, and another leader commits meanwhile.
-  current_header.revision = 11;
-  EXPECT_EQ(world.wait_for(read_revision({{1, 10}}, 1200ms)), 11);
+  EXPECT_EQ(world.wait_for(read_revision({{1, 9, 2}})), 10);
+  // The member pauses, and another leader commits before the read begins.
+  world.run_for(1s);
+  current_header = {1, 11, 3};
+  EXPECT_EQ(world.wait_for(read_revision({{1, 10, 2}}, 1200ms)), 11);
+  // The member can learn the new term before it sends the stale response.
+  world.run_for(1s);
+  current_header = {1, 12, 4};
+  EXPECT_EQ(world.wait_for(read_revision({{1, 11, 4}})), 12);
   // A valid barrier says nothing about another member.
-  current_header.revision = 12;
-  EXPECT_EQ(world.wait_for(read_revision({{2, 11}})), 12);
-  world.run_for(ReadBarrier::kValidity);
   current_header.revision = 13;
-  EXPECT_EQ(world.wait_for(read_revision({{1, 12}})), 13);
+  EXPECT_EQ(world.wait_for(read_revision({{2, 12, 4}})), 13);
+  // Nor does another member's barrier say anything about this one.
+  world.run_for(ReadBarrier::kValidity);
+  current_header = {2, 14, 4};
+  EXPECT_EQ(world.wait_for(read_revision({{1, 13, 4}})), 14);
+}
+
+TEST_F(ReadBarrierTest, SlowReadIsSentOnceAndBesideItsBarrier) {
+  EXPECT_EQ(world.wait_for(read_revision()), 10);
+  commit_latency = 280ms;
+  read_count = 0;
+  for (int index = 0; index < 20; ++index) {
+    EXPECT_EQ(world.wait_for(read_revision({}, 600ms), 601ms), 10);
+    world.run_for(index * 30ms);
+  }
+  EXPECT_EQ(read_count, 20);
 }
 
 TEST_F(ReadBarrierTest, ReadsShareBarriers) {

@@ -111,6 +111,19 @@ TEST(RealProcessEtcdTest, LeaseRenewalFailsWhileTheMemberIsFrozenAndThenResumes)
   EXPECT_TRUE(etcd.retry_until_success(renew_lease));
 }
 
+TEST(RealProcessEtcdTest, StallKeepsTheConnection) {
+  RealEtcd etcd;
+  const auto write_key = [&] { return etcd.store.commit({.puts = {{"a"}}}); };
+  ASSERT_TRUE(etcd.retry_until_success(write_key));
+  const uint64_t connection_number = etcd.client.get_last_connection_number();
+  const local_cluster::ManagedProcess& process = etcd.cluster.get_members()[0].process;
+  process.child->pause();
+  for (int count = 0; count < 3; ++count) EXPECT_FALSE(etcd.wait_for(write_key()));
+  process.send_signal(SIGCONT);
+  EXPECT_TRUE(etcd.retry_until_success(write_key));
+  EXPECT_EQ(etcd.client.get_last_connection_number(), connection_number);
+}
+
 TEST(RealProcessEtcdTest, NodesStayListedAndReadsCurrentAcrossAPauseOfTheLeader) {
   RealEtcd etcd(3);
   SecureRandom random;

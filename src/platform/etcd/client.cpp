@@ -83,7 +83,10 @@ GrpcCall Client::make_probe(Duration timeout) {
 }
 
 Future<Status> Client::send_probe(size_t member_index, Duration timeout) {
-  return run_call(endpoints_[member_index], make_probe(timeout));
+  auto reply = call_member<wire::RangeResponse>(endpoints_[member_index], make_probe(timeout),
+                                                timeout, member_index);
+  const Result<wire::RangeResponse> response = co_await reply;
+  co_return response ? Status() : response.error();
 }
 
 std::vector<Future<Status>> Client::probe_connections(uint64_t max_number, Duration timeout) {
@@ -118,9 +121,7 @@ Detached Client::maintain_connections() {
     for (const std::string& endpoint : endpoints_) {
       if (connections_[{endpoint, Traffic::kInteractive}].expired()) get_member_status(endpoint);
     }
-    selector_.call_until<Unit>(scheduler_.now() + kCallTimeout,
-                               std::bind_front(&Client::send_probe, this),
-                               Idempotency::kIdempotent);
+    selector_.call<Unit>(std::bind_front(&Client::send_probe, this), Idempotency::kIdempotent);
   }
 }
 
@@ -170,7 +171,7 @@ Future<Error> Client::follow_watch(wire::WatchRequest request, Traffic traffic,
   const std::string& endpoint = endpoints_[selector_.get_member_index()];
   if (traffic == Traffic::kBulk) monitor_bulk_connection(endpoint, shared_handler);
   Future<Status> completion =
-      selector_.make_abortable(run_call(endpoint, std::move(call), traffic), true);
+      selector_.make_abortable(run_call(endpoint, std::move(call), traffic));
   const Status status = co_await completion;
   if (!status) co_return status.error();
   co_return Error{ErrorCode::kUnavailable, "etcd ended the watch"};

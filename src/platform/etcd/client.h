@@ -31,12 +31,11 @@ class Client final : public cluster::EtcdConnections {
     call.reuses_stream = is_lease_renewal;
     auto send_request = [this, call = std::move(call)](size_t member_index,
                                                        Duration attempt_timeout) {
-      return call_member<Response>(endpoints_[member_index], call, attempt_timeout);
+      return call_member<Response>(endpoints_[member_index], call, attempt_timeout, member_index);
     };
     if (!is_lease_renewal)
       return selector_.call<Response>(std::move(send_request), idempotency, timeout);
-    return selector_.call_until<Response>(scheduler_.now() + timeout, std::move(send_request),
-                                          idempotency);
+    return selector_.call_without_window<Response>(std::move(send_request), timeout);
   }
 
   /// Passes each response to `handler` until it fails, and returns why the watch ended. A silent
@@ -70,8 +69,10 @@ class Client final : public cluster::EtcdConnections {
   static GrpcCall make_probe(Duration timeout);
   static Status parse_message(std::string_view bytes, Message& message);
 
+  /// Reports the response's term to the selector, if there is a `member_index`.
   template <typename Response>
-  Future<Result<Response>> call_member(std::string endpoint, GrpcCall call, Duration timeout) {
+  Future<Result<Response>> call_member(std::string endpoint, GrpcCall call, Duration timeout,
+                                       std::optional<size_t> member_index = {}) {
     std::optional<Response> response;
     call.handler = [&](std::string_view bytes) { return parse_message(bytes, response.emplace()); };
     call.timeout = timeout;
@@ -79,6 +80,9 @@ class Client final : public cluster::EtcdConnections {
     const Status status = co_await completion;
     if (!status) co_return status.error();
     if (!response) co_return Error{ErrorCode::kUnknownOutcome, "etcd sent no response message"};
+    if constexpr (requires { response->header(); }) {
+      if (member_index) selector_.record_term(*member_index, response->header().raft_term());
+    }
     co_return std::move(*response);
   }
 

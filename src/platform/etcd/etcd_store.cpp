@@ -56,6 +56,10 @@ KeyValue release_entry(wire::Entry& entry) {
           entry.lease_id()};
 }
 
+ReadBarrier::Header convert_header(const wire::Header& header) {
+  return {header.member_id(), header.revision(), header.raft_term()};
+}
+
 /// Makes `request` select the keys that start with `prefix` and are not below `first_key`.
 void select_range(std::string prefix, const std::string& first_key, auto& request) {
   const std::string unbounded(1, '\0');
@@ -84,7 +88,7 @@ Future<Result<EtcdStore::Header>> EtcdStore::send_range(const wire::RangeRequest
       co_await client_.call<wire::RangeResponse>("KV/Range", request, kIdempotent, timeout);
   if (!reply) co_return reply.error();
   response = std::move(*reply);
-  co_return Header{response.header().member_id(), response.header().revision()};
+  co_return convert_header(response.header());
 }
 
 // Deleting an absent key makes no revision, and etcd accepts it even above its quota.
@@ -94,7 +98,7 @@ Future<Result<EtcdStore::Header>> EtcdStore::send_barrier(Duration timeout) {
   const auto reply =
       co_await client_.call<wire::DeleteResponse>("KV/DeleteRange", request, kIdempotent, timeout);
   if (!reply) co_return reply.error();
-  co_return Header{reply->header().member_id(), reply->header().revision()};
+  co_return convert_header(reply->header());
 }
 
 Future<Result<KeyValue>> EtcdStore::get(std::string key) {

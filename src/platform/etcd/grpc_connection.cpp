@@ -14,7 +14,11 @@ namespace {
 constexpr size_t kPrefixBytes = 5;
 constexpr size_t kMaxGrpcMessageBytes = 256 << 20;
 constexpr int32_t kReceiveWindowBytes = 4 << 20;
-constexpr Duration kPingTimeout = 1s;
+constexpr Duration kSendQueueSampleInterval = 250ms;
+/// A new connection then recovers from a cut network sooner than TCP's backoff does.
+constexpr Duration kAcknowledgmentTimeout = 2s;
+/// For a peer that acknowledges bytes and never answers, such as a broken proxy.
+constexpr Duration kPingTimeout = 60s;
 
 std::string add_length_prefix(const std::string& message) {
   std::string bytes(1, '\0');
@@ -128,7 +132,7 @@ Detached GrpcConnection::run_connection(Future<Result<platform::StreamPointer>> 
       break;
     }
     if (!number_) number_ = assign_number_();
-    if (std::exchange(is_pinging_, false)) stream_->set_deadline(Time::max());
+    ++read_count_;
     for (const int32_t stream_id : std::exchange(updated_stream_ids_, {})) deliver_input(stream_id);
   }
   has_failed_ = true;
@@ -223,11 +227,30 @@ void GrpcConnection::deliver_input(int32_t stream_id) {
 void GrpcConnection::expire_call(int32_t stream_id, uint64_t call_number) {
   const auto entry = exchanges_.find(stream_id);
   if (entry == exchanges_.end() || entry->second.call_number != call_number) return;
-  if (stream_ && !std::exchange(is_pinging_, true)) {
-    nghttp2_submit_ping(session_, NGHTTP2_FLAG_NONE, nullptr);
-    stream_->set_deadline(scheduler_.now() + kPingTimeout);
-  }
+  if (stream_ && !is_pinging_) monitor_ping();
   fail_call(stream_id, "timed out");
+}
+
+// It counts samples instead of reading the clock, so a pause of this process closes nothing.
+Detached GrpcConnection::monitor_ping() {
+  const auto self = shared_from_this();
+  is_pinging_ = true;
+  nghttp2_submit_ping(session_, NGHTTP2_FLAG_NONE, nullptr);
+  const uint64_t read_count = read_count_;
+  size_t queued_bytes = 0;
+  for (Duration silence{}, unacknowledged_duration{}; !has_failed_ && read_count == read_count_;
+       silence += kSendQueueSampleInterval) {
+    const size_t previous_bytes = std::exchange(queued_bytes, stream_->get_send_queue_bytes());
+    const bool is_acknowledged = queued_bytes == 0 || queued_bytes < previous_bytes;
+    unacknowledged_duration =
+        is_acknowledged ? 0s : unacknowledged_duration + kSendQueueSampleInterval;
+    if (unacknowledged_duration >= kAcknowledgmentTimeout || silence >= kPingTimeout) {
+      stream_->abort_connection();
+      break;
+    }
+    co_await scheduler_.sleep_for(kSendQueueSampleInterval);
+  }
+  is_pinging_ = false;
 }
 
 void GrpcConnection::finish_call(int32_t stream_id, Result<GrpcStatus> result) {

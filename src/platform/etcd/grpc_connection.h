@@ -35,8 +35,9 @@ Status extract_grpc_messages(std::string& buffer,
                              const std::function<Status(std::string_view)>& handler);
 
 /// One HTTP/2 connection that carries any number of concurrent gRPC calls. A timeout cancels only
-/// its call, so an overloaded server is not also sent new TLS handshakes. The connection closes if
-/// the ping that follows a timeout is unanswered too.
+/// its call, so an overloaded server is not also sent new TLS handshakes. A ping follows a timeout,
+/// and the connection closes if the server's host acknowledges nothing, as when the network is cut.
+/// A stalled server's kernel does acknowledge, so that connection stays.
 class GrpcConnection : public std::enable_shared_from_this<GrpcConnection> {
  public:
   /// `assign_number` is called at the server's first bytes, before any call gets its result.
@@ -77,6 +78,7 @@ class GrpcConnection : public std::enable_shared_from_this<GrpcConnection> {
   Detached write_output();
   void deliver_input(int32_t stream_id);
   void expire_call(int32_t stream_id, uint64_t call_number);
+  Detached monitor_ping();
   void finish_call(int32_t stream_id, Result<GrpcStatus> result);
   void fail_call(int32_t stream_id, std::string_view reason);
 
@@ -93,6 +95,7 @@ class GrpcConnection : public std::enable_shared_from_this<GrpcConnection> {
   int32_t idle_stream_id_ = 0;
   uint64_t call_count_ = 0;
   bool is_writing_ = false;
+  uint64_t read_count_ = 0;
   bool is_pinging_ = false;
   bool has_failed_ = false;
 };
