@@ -20,8 +20,8 @@ CallWindow::Attempt CallWindow::start_attempt() {
 void CallWindow::finish_attempt(const Attempt& attempt, bool is_answered, bool is_queue_shared) {
   const Time now = scheduler_.now();
   const Duration latency = now - attempt.start_time;
-  const bool is_rising =
-      latency > kMaxUncongestedLatency && latency > kMinLatencyGrowth * attempt.previous_latency;
+  const bool is_rising = is_queue_shared && latency > kMaxUncongestedLatency &&
+                         latency > kMinLatencyGrowth * attempt.previous_latency;
   size_t size = get_size();
   if (!is_answered) {
     size /= 2;

@@ -25,6 +25,7 @@ class CallWindow {
 
   Attempt start_attempt();
   /// With `is_queue_shared`, all nodes wait in etcd's queue, so the window can shrink to one call.
+  /// Otherwise a high latency is the disk's, whose syncs serve any number of calls at once.
   void finish_attempt(const Attempt& attempt, bool is_answered, bool is_queue_shared);
 
   [[nodiscard]] size_t get_size() const { return permits_.get_permit_count(); }

@@ -65,9 +65,7 @@ Duration MemberSelector::get_loss_timeout(const CallClass& call_class) {
   return std::max(kMinLossTimeout, 3 * call_class.attempt_duration);
 }
 
-bool MemberSelector::is_queue_shared() const {
-  return renewals_.get_typical_latency() > kProbeInterval;
-}
+bool MemberSelector::is_queue_shared() const { return renewals_.latencies.back() > kProbeInterval; }
 
 uint64_t MemberSelector::add_operation(CallClass* call_class, std::function<void()> abort) {
   const uint64_t operation_id = ++operation_count_;
