@@ -20,8 +20,8 @@ Dropped frames, and any stretch in which one take lacks 1 s or more, count in th
 
 ## What it cannot know
 
-- A client counts by the commands that it has heard. One that is suspended while the song stops declares the time until it hears of the stop.
-- A client that loses its seat before it hears of a play declares no missed frame for that song.
+- A client counts by the commands that it has heard, and [counts again](bugs/bug-WRONG-441-outage-after-unheard-stop.md) when one arrives late. One that leaves or is killed before it hears of a stop keeps its count.
+- A client that never hears of a play, because the room has closed or no longer has the event, declares no missed frame for that song.
 - A forward step of the room clock by 1 s or more skips positions that the singer then never sang. They count as missed.
 - The count can exceed the holes by the frames that were in the device when it stopped.
 - Stores of release 0.2.0 ignore the new fields, so upgrade the servers first.

@@ -8,6 +8,8 @@
 
 **Fix.** `MissedFrameFinder` keeps the last 64 gaps, and examines them again from the tick of each new segment or unmute. No frame is due before the current seat or the last unmute.
 
-**Cost.** An app that is suspended over both a play and its stop can declare more frames than the song had. A client that loses its seat before it hears of the play still declares none.
+A rejoin after the seat's timeout replaced the state without its events, so that play was still missed. The finder now gets the grant's events too, and [a late stop lowers the count](bug-WRONG-441-outage-after-unheard-stop.md), which could exceed the song's frames.
 
-**Tests.** `CaptureLossTest.ASuspensionThatSpansAPlayIsDeclared`, and its variants for a pause and an unmute.
+**What remains.** A client that never gets the play's event, because the room has closed or has had 64 later events, declares the take as empty, as one that was only offline does.
+
+**Tests.** `CaptureLossTest.ASuspensionThatSpansAPlayIsDeclared`, its variants for a pause and an unmute, and `ASuspensionThatSpansAPlayAndTheSeatsTimeoutIsDeclared`.

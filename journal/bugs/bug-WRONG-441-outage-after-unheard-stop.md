@@ -6,6 +6,14 @@
 
 **Cause.** The client declares missed frames by the commands that it has heard. The declaration has a count and no positions, so nothing subtracts those after a late stop, pause or mute.
 
-**Fix.** Open, and not attempted. `MissedFrameFinder::rewind_to` knows the tick of the late event. It would have to keep the frames that it has returned, and the spool would have to lower the count.
+**Fix.** A take's count is now a function of the gaps and of the events received so far, and no longer a sum that only grows. `MissedFrameFinder` keeps each gap's due ticks. Every event that changes what is due
+(a segment, a mute, an unmute, a removal) discards them from its tick on, finds them again, and passes the difference to the declaration. The same path adds frames after a late play, which had code of its own.
+A rejoin with a new seat replays the grant's events through it. The session's result comes from the same counts.
 
-**Tests.** `CaptureLossTest.AnOutageAfterAStopThatArrivesLateLeavesTheStemComplete`, an expected failure.
+The app's event cannot be taken back. If no mix of the gap's first tick has arrived, its message now says that a command may have ended the capture.
+
+**Rejected.** Declaring the positions, so that the stores subtract those after the take's end (not built). It would also cover a client that never hears of the stop, but needs a new field with a quota, and the client would still have to correct its own result.
+
+**What remains.** A run that leaves or is killed before the command arrives keeps its count: it cannot know, and its result says so. A mute whose event is more than 64 events old has no known tick, and lowers no count.
+
+**Tests.** `CaptureLossTest.AnOutageAfterAStopThatArrivesLateLeavesTheStemComplete`, which was the expected failure, its variants for a pause, a mute and a lost seat, and `ALateStopKeepsTheFramesThatWereMissedBeforeIt`.

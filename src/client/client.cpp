@@ -49,36 +49,6 @@ void Client::submit_frame(const CaptureReport& frame) {
   timing_.reduced_payload_bytes = session_->get_reduced_payload_bytes();
 }
 
-void Client::record_capture_gap(TickRange ticks, const MissedFrameFinder::Cause& cause) {
-  if (ticks.begin >= ticks.end) return;
-  missed_frame_finder_.add_gap(ticks, cause);
-  declare_missed_frames();
-}
-
-Stamp Client::get_due_stamp(Tick tick) const {
-  if (timing_.is_muted || !first_due_tick_ || tick < *first_due_tick_) return {};
-  const Stamp stamp = timing_.timeline.get_stamp(tick);
-  const pb::RoomState& state = session_->get_room_state();
-  const bool is_past_song_end = stamp.take_number == state.take_number() &&
-                                stamp.frame_index >= protocol::get_song_end(state.song());
-  return is_past_song_end ? Stamp() : stamp;
-}
-
-void Client::declare_missed_frames() {
-  const auto frames =
-      missed_frame_finder_.take_missed_frames([this](Tick tick) { return get_due_stamp(tick); });
-  for (const auto& [tick, stamp, cause] : frames) {
-    if (!session_->declare_missed_frame(stamp)) continue;
-    ++missed_frame_count_;
-    if (std::exchange(missed_end_tick_, tick + 1) == tick) continue;
-    missed_frame_cause_ =
-        fmt::format("take {} lacks the voice from {:.2f} s: {}",
-                    format_take_id({session_->get_room_state().room_id(), stamp.take_number}),
-                    to_seconds(kFrameDuration * stamp.frame_index), cause->description);
-    observer_.on_device_error({ErrorCode::kDataLoss, missed_frame_cause_});
-  }
-}
-
 void Client::report_wrong_sample_rate(double rate_hz) {
   if (!device_status_ || timing_.has_ended) return;
   device_status_ = Error{
@@ -103,24 +73,16 @@ void Client::on_joined(const pb::RoomState& state, const pb::Member& self) {
   policy_ = song_clock::make_delay_policy(
       options_.playout, static_cast<song_clock::Preset>(state.settings().preset()));
   timing_.is_singer = self.role() != pb::ROLE_LISTENER;
-  const bool is_new_seat =
-      std::exchange(join_sequence_, self.join_sequence()) != self.join_sequence();
-  if (is_new_seat || timing_.is_muted) first_due_tick_.reset();
   timing_.is_muted = self.is_muted();
   timing_.timeline = protocol::make_timeline(state);
   observer_.on_joined(state, self);
-  missed_frame_finder_.rewind_to(0);
-  declare_missed_frames();
+  missed_frame_finder_.follow_join(state, self);
 }
 
 void Client::on_room_event(const pb::RoomEvent& event, const pb::RoomState& state) {
   if (event.has_segment()) timing_.timeline = protocol::make_timeline(state);
-  const bool was_muted = std::exchange(timing_.is_muted, session_->get_member().is_muted());
-  if (was_muted && !timing_.is_muted) first_due_tick_ = event.tick();
+  timing_.is_muted = session_->get_member().is_muted();
   observer_.on_room_event(event, state);
-  if (!event.has_segment() && was_muted == timing_.is_muted) return;
-  missed_frame_finder_.rewind_to(event.has_segment() ? event.segment().start_tick() : event.tick());
-  declare_missed_frames();
 }
 
 void Client::on_clock_sample(const session::ClockSample& sample) {
@@ -138,7 +100,7 @@ void Client::on_clock_sample(const session::ClockSample& sample) {
 
 void Client::on_mix_frame(const session::MixFrame& frame) {
   const Time now = scheduler_.now();
-  if (!first_due_tick_) first_due_tick_ = frame.tick;
+  missed_frame_finder_.record_mix_frame(frame.tick);
   if (frame.is_backup) backup_end_tick_ = frame.tick + kBackupLingerTicks;
   // Of several mixers, the one that waits longest can have voices that the others lack.
   longest_deadline_ = frame.tick < backup_end_tick_
@@ -177,11 +139,7 @@ std::optional<std::array<uint8_t, kMaxSeats>> Client::get_seat_levels() const {
 
 void Client::on_ended(const Status& status) {
   timing_.has_ended = true;
-  if (missed_frame_count_ > 0) {
-    device_status_ = Error{
-        ErrorCode::kDataLoss,
-        fmt::format("{} frames were not captured; {}", missed_frame_count_, missed_frame_cause_)};
-  }
+  if (const Status loss = missed_frame_finder_.get_status(); !loss) device_status_ = loss;
   observer_.on_ended(status ? device_status_ : status);
 }
 

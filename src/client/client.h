@@ -35,7 +35,9 @@ class Client final : private session::SessionObserver {
   [[nodiscard]] const Timing& get_timing() const { return timing_; }
   void submit_frame(const CaptureReport& frame);
   /// Declares and reports the frames of `ticks` that a take expects, now or after a late event.
-  void record_capture_gap(TickRange ticks, const MissedFrameFinder::Cause& cause);
+  void record_capture_gap(TickRange ticks, const MissedFrameFinder::Cause& cause) {
+    missed_frame_finder_.add_gap(ticks, cause);
+  }
   [[nodiscard]] Time get_time() const { return scheduler_.now(); }
   /// Of Session::declare_unplayed_frame(), over all takes.
   [[nodiscard]] uint64_t get_unplayed_frame_count() const { return unplayed_frame_count_; }
@@ -49,6 +51,10 @@ class Client final : private session::SessionObserver {
  private:
   void on_joined(const pb::RoomState& state, const pb::Member& self) override;
   void on_room_event(const pb::RoomEvent& event, const pb::RoomState& state) override;
+  void on_capture_state(const pb::RoomEvent& event, const pb::RoomState& state,
+                        bool may_capture) override {
+    missed_frame_finder_.follow_event(event, state, may_capture);
+  }
   void on_late_event(const pb::RoomEvent& event, Duration lateness) override {
     observer_.on_late_event(event, lateness);
   }
@@ -64,9 +70,6 @@ class Client final : private session::SessionObserver {
   void on_spool_error(const Error& error) override { observer_.on_spool_error(error); }
   void on_ended(const Status& status) override;
 
-  /// Returns a stamp that is not recorded if no take expects a frame of `tick`.
-  [[nodiscard]] Stamp get_due_stamp(Tick tick) const;
-  void declare_missed_frames();
   /// Returns false if a frame of `tick` has arrived before.
   bool mark_tick_received(Tick tick);
   /// Until the mixer has measured the uplink, it is assumed to be like the downlink.
@@ -93,14 +96,8 @@ class Client final : private session::SessionObserver {
   std::array<uint8_t, kMaxSeats> seat_levels_{};
   Time seat_levels_expiry_ = Time::min();
   uint64_t unplayed_frame_count_ = 0;
-  MissedFrameFinder missed_frame_finder_;
-  uint32_t join_sequence_ = 0;
-  /// The member has been seated and unmuted since then. Unknown from a join to the next mix.
-  std::optional<Tick> first_due_tick_;
-  uint64_t missed_frame_count_ = 0;
-  std::string missed_frame_cause_;
-  /// Both follow the last tick that was declared so.
-  Tick missed_end_tick_ = 0;
+  MissedFrameFinder missed_frame_finder_{*session_, observer_};
+  /// Follows the last tick that was declared as unverified.
   Tick unverified_end_tick_ = 0;
 };
 

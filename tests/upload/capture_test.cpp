@@ -8,7 +8,6 @@
 #include "client/audio_path.h"
 #include "client/callback_clock.h"
 #include "client/spool/spool.h"
-#include "tests/known_issue.h"
 #include "tests/upload/upload_fixture.h"
 
 namespace cuckoo::test {
@@ -173,6 +172,25 @@ class CaptureLossTest : public UploadFixture {
     world.run_for(2s);
   }
 
+  /// Suspends both threads for `duration`, from just before `send_command()` takes effect.
+  void suspend_app_at(const std::function<void()>& send_command, Duration duration) {
+    ana.node.process.pause();
+    send_command();
+    stop_device_for(duration);
+    ana.node.process.resume();
+    world.run_for(3s);
+  }
+
+  /// The device error that the app got before the command arrived must have said so.
+  void expect_withdrawn_outage() {
+    EXPECT_EQ(get_participant(take, "ana").declarations(0).missed_frame_count(), 0);
+    EXPECT_TRUE(take.is_complete());
+    EXPECT_THAT(ana.device_errors,
+                testing::ElementsAre(testing::Field(
+                    &Error::message, testing::HasSubstr("a command that has not arrived"))));
+    EXPECT_TRUE(ana.end_status.value()) << ana.end_status->error().message;
+  }
+
   void expect_declared_outage(uint32_t min_frame_count, uint32_t max_frame_count) {
     finish_take();
     EXPECT_THAT(get_participant(take, "ana").declarations(0).missed_frame_count(),
@@ -320,8 +338,71 @@ TEST_F(CaptureLossTest, AnOutageAfterAStopThatArrivesLateLeavesTheStemComplete) 
   stop_device_for(2s);
   ana.node.process.resume();
   take = read_finished_take();
+  ana.leave_room();
+  world.run_for(2s);
   EXPECT_THAT(take.stems(0).holes(), testing::IsEmpty());
-  EXPECT_KNOWN_ISSUE("WRONG-441", EXPECT_TRUE(take.is_complete()));
+  expect_withdrawn_outage();
+}
+
+TEST_F(CaptureLossTest, AnOutageAfterAPauseThatArrivesLateLeavesTheStemComplete) {
+  suspend_app_at([this] { apply_command(pb::COMMAND_PAUSE); }, 4s);
+  finish_take();
+  expect_withdrawn_outage();
+}
+
+TEST_F(CaptureLossTest, AnOutageAfterAMuteThatArrivesLateLeavesTheStemComplete) {
+  suspend_app_at([this] { apply_command(pb::COMMAND_SET_MUTED, "ana", true); }, 4s);
+  finish_take();
+  expect_withdrawn_outage();
+}
+
+TEST_F(CaptureLossTest, AStopThatArrivesAfterTheSeatsTimeoutLeavesTheStemComplete) {
+  suspend_app_at([this] { apply_command(pb::COMMAND_STOP); }, 70s);
+  world.run_for(10s);
+  ana.leave_room();
+  world.run_for(2s);
+  take = read_finished_take();
+  expect_withdrawn_outage();
+}
+
+TEST_F(CaptureLossTest, ALateStopKeepsTheFramesThatWereMissedBeforeIt) {
+  suspend_app_during([this] { apply_command(pb::COMMAND_STOP); });
+  take = read_finished_take();
+  ana.leave_room();
+  world.run_for(2s);
+  uint32_t hole_count = 0;
+  for (const api::FrameRun& hole : take.stems(0).holes()) hole_count += hole.frame_count();
+  EXPECT_GE(hole_count, 100);
+  EXPECT_EQ(get_participant(take, "ana").declarations(0).missed_frame_count(), hole_count);
+  EXPECT_FALSE(take.is_complete());
+  EXPECT_THAT(ana.end_status.value().error().message,
+              testing::StartsWith(std::to_string(hole_count) + " frames were not captured"));
+}
+
+TEST_F(CaptureLossTest, ALateSeekKeepsTheFramesThatWereMissedAfterIt) {
+  suspend_app_during([this] { seek_to(1000); });
+  expect_missed_frames(5s);
+}
+
+TEST_F(CaptureLossTest, ASuspensionThatSpansAPlayAndTheSeatsTimeoutIsDeclared) {
+  apply_command(pb::COMMAND_STOP);
+  world.run_for(3s);
+  ana.node.process.pause();
+  stop_device_for(2s);
+  ana.is_device_running = false;
+  start_take();
+  stop_device_for(4s);
+  ana.is_device_running = false;
+  apply_command(pb::COMMAND_STOP);
+  stop_device_for(70s);
+  ana.node.process.resume();
+  world.run_for(15s);
+  ana.leave_room();
+  world.run_for(2s);
+  take = read_finished_take();
+  EXPECT_NEAR(get_participant(take, "ana").declarations(0).missed_frame_count(), 200, 50);
+  EXPECT_FALSE(take.is_complete());
+  EXPECT_TRUE(ana.end_status.value().has_error(ErrorCode::kDataLoss));
 }
 
 TEST_F(CaptureLossTest, ADeviceThatStopsAfterTheSongLeavesTheStemComplete) {

@@ -14,7 +14,7 @@ void RoomFollower::apply_grant(const pb::JoinGrant& grant) {
   // The key changes with the seat, and when the cluster's secret is rotated.
   const bool has_same_key = std::exchange(member_key_, member_key) == member_key;
   listeners_.recorder.set_upload_token(grant.upload_token());
-  if (was_joined) open_missed_takes(grant);
+  if (was_joined) open_missed_takes(grant, !has_same_key);
   store_capture_proofs(grant);
   if (has_same_key) {
     for (const pb::RoomEvent& event : grant.recent_events()) apply_event(event);
@@ -52,12 +52,16 @@ bool RoomFollower::may_have_missed_mute(const pb::JoinGrant& grant) const {
 }
 
 // The member also declares a take that began while it was offline and still had its seat.
-void RoomFollower::open_missed_takes(const pb::JoinGrant& grant) {
+void RoomFollower::open_missed_takes(const pb::JoinGrant& grant, bool skips_events) {
   pb::RoomState state = state_;
+  bool is_capturing = may_capture();
   for (const pb::RoomEvent& event : grant.recent_events()) {
     if (event.sequence() != state.sequence() + 1) continue;
     protocol::apply_event(state, event);
     listeners_.recorder.follow_state(state, member_.id());
+    if (const pb::Member* member = protocol::find_member(state, member_.id()))
+      is_capturing = !member->is_muted() && !listeners_.capture_gate.has_seen_end_of_run();
+    if (skips_events) listeners_.observer.on_capture_state(event, state, is_capturing);
   }
   // The run can go on to sing in the take that is recording.
   const pb::RoomState& newest = grant.state();
@@ -105,6 +109,7 @@ void RoomFollower::apply_event(const pb::RoomEvent& event) {
   listeners_.capture_gate.record_song_end(state_);
   listeners_.recorder.follow_state(state_, member_.id());
   listeners_.observer.on_room_event(event, state_);
+  listeners_.observer.on_capture_state(event, state_, may_capture());
   if (event.has_segment()) report_lateness(event);
 }
 

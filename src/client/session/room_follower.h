@@ -28,6 +28,9 @@ class RoomFollower {
   [[nodiscard]] bool has_joined() const { return member_.id() != 0; }
   [[nodiscard]] const pb::RoomState& get_state() const { return state_; }
   [[nodiscard]] const pb::Member& get_member() const { return member_; }
+  [[nodiscard]] bool may_capture() const {
+    return !member_.is_muted() && !listeners_.capture_gate.has_seen_end_of_run();
+  }
   [[nodiscard]] const protocol::AnnouncementLog& get_announcements() const {
     return announcements_;
   }
@@ -35,7 +38,7 @@ class RoomFollower {
  private:
   [[nodiscard]] bool may_have_missed_mute(const pb::JoinGrant& grant) const;
   void store_capture_proofs(const pb::JoinGrant& grant);
-  void open_missed_takes(const pb::JoinGrant& grant);
+  void open_missed_takes(const pb::JoinGrant& grant, bool skips_events);
   [[nodiscard]] bool is_end_of_run(const pb::RoomEvent& event) const;
   void apply_event(const pb::RoomEvent& event);
   void report_lateness(const pb::RoomEvent& event);

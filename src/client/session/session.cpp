@@ -80,9 +80,14 @@ class RoomSession final : public Session, public std::enable_shared_from_this<Ro
     return true;
   }
 
-  bool declare_missed_frame(Stamp stamp) override {
-    if (!is_frame_due(stamp)) return false;
-    recorder_.add_missed_frame(stamp);
+  [[nodiscard]] bool is_position_open(Stamp stamp) const override {
+    return is_active() && !is_leaving_ && stamp.is_recorded() &&
+           !capture_gate_.is_past_song_end(stamp) && recorder_.accepts_stamp(stamp);
+  }
+
+  bool adjust_missed_frame_count(uint32_t take_number, int64_t count_change) override {
+    if (!is_position_open({.take_number = take_number})) return false;
+    recorder_.adjust_missed_frame_count(take_number, count_change);
     return true;
   }
 
@@ -188,9 +193,7 @@ class RoomSession final : public Session, public std::enable_shared_from_this<Ro
 
   /// Whether the take expects this member's frame at `stamp`.
   [[nodiscard]] bool is_frame_due(Stamp stamp) const {
-    return is_active() && !is_leaving_ && !get_member().is_muted() &&
-           !capture_gate_.has_seen_end_of_run() && stamp.is_recorded() &&
-           !capture_gate_.is_past_song_end(stamp) && recorder_.accepts_stamp(stamp);
+    return is_position_open(stamp) && room_.may_capture();
   }
 
   /// A later run can declare for this one only with its upload token.

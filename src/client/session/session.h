@@ -107,6 +107,10 @@ class SessionObserver : public spool::FrameObserver {
   virtual void on_joined(const pb::RoomState& /*state*/, const pb::Member& /*self*/) {}
   /// Events arrive once each, with consecutive sequence numbers. `state` includes `event`.
   virtual void on_room_event(const pb::RoomEvent& /*event*/, const pb::RoomState& /*state*/) {}
+  /// Follows on_room_event(), and precedes on_joined() for each skipped event that is still known.
+  /// `may_capture` is false while the member is muted, and once its run has ended.
+  virtual void on_capture_state(const pb::RoomEvent& /*event*/, const pb::RoomState& /*state*/,
+                                bool /*may_capture*/) {}
   /// Follows on_room_event() if the segment of `event` had begun `lateness` before it arrived.
   virtual void on_late_event(const pb::RoomEvent& /*event*/, Duration /*lateness*/) {}
   /// The room clock is continuous across failovers. It can step when a room loses all its mixers.
@@ -143,9 +147,10 @@ class Session {
   /// The singer could not sing `stamp`, because the device's latency kept its backing track from
   /// being played. That makes the stem incomplete. Returns false if no frame was due at `stamp`.
   virtual bool declare_unplayed_frame(Stamp stamp) = 0;
-  /// The device or the client failed to capture `stamp`, which makes the stem incomplete. Returns
-  /// false if no frame was due at `stamp`.
-  virtual bool declare_missed_frame(Stamp stamp) = 0;
+  /// Whether `stamp` is within the song of a take that this run has yet to declare.
+  [[nodiscard]] virtual bool is_position_open(Stamp stamp) const = 0;
+  /// Changes CaptureDeclaration::missed_frame_count. Returns false if the declaration is final.
+  virtual bool adjust_missed_frame_count(uint32_t take_number, int64_t count_change) = 0;
   /// The size of the CapturedFrame::reduced_payload that the uplink needs now; 0 for none.
   [[nodiscard]] virtual size_t get_reduced_payload_bytes() const = 0;
   virtual void set_audio_report(const AudioReport& report) = 0;

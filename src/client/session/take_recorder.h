@@ -33,7 +33,9 @@ class TakeRecorder {
   void add_frame(const CapturedFrame& frame);
   /// All three require accepts_stamp(), and a recorded stamp.
   void add_unplayed_frame(Stamp stamp) { find_take(stamp.take_number)->add_unplayed_frame(); }
-  void add_missed_frame(Stamp stamp) { find_take(stamp.take_number)->add_missed_frame(); }
+  void adjust_missed_frame_count(uint32_t take_number, int64_t count_change) {
+    find_take(take_number)->adjust_missed_frame_count(count_change);
+  }
   void add_unverified_frame(Stamp stamp) {
     find_take(stamp.take_number)->add_unverified_frame(stamp);
   }

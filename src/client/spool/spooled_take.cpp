@@ -149,11 +149,12 @@ void SpooledTake::add_unplayed_frame() {
   if (declaration.unplayed_frame_count() == 1) force_checkpoint();
 }
 
-void SpooledTake::add_missed_frame() {
+void SpooledTake::adjust_missed_frame_count(int64_t count_change) {
   pb::CaptureDeclaration& declaration = *checkpoint_.mutable_declaration();
-  declaration.set_missed_frame_count(declaration.missed_frame_count() + 1);
+  const uint32_t previous_count = declaration.missed_frame_count();
+  declaration.set_missed_frame_count(static_cast<uint32_t>(previous_count + count_change));
   has_changed_ = true;
-  if (declaration.missed_frame_count() == 1) force_checkpoint();
+  if (previous_count == 0 || declaration.missed_frame_count() == 0) force_checkpoint();
 }
 
 void SpooledTake::require_timing_verification() {

@@ -30,7 +30,7 @@ class SpooledTake {
   /// Requires !is_closed(). See CaptureDeclaration::unplayed_frame_count.
   void add_unplayed_frame();
   /// Requires !is_closed(). See CaptureDeclaration::missed_frame_count.
-  void add_missed_frame();
+  void adjust_missed_frame_count(int64_t count_change);
   /// All three require !is_closed(). See CaptureDeclaration::needs_timing_verification.
   void require_timing_verification();
   void add_verified_frame(Stamp stamp);
