@@ -1,4 +1,4 @@
-# LOSS-337: a save of a mix is lost while coordinators of 0.2.0 and a later release both run (open)
+# LOSS-337: a save of a mix is lost while coordinators of 0.2.0 and a later release both run
 
 **Found by.** An independent tester of the fix of LOSS-205, which caused it.
 
@@ -6,5 +6,14 @@
 
 **Cause.** A coordinator of 0.2.0 ignores `proposal`. Between the new one's last ballot check and its write, it promises a higher ballot, reads the former mix, and succeeds.
 
-**Why it stays.** No fix in the code was attempted. The upgrade stops all coordinators before it starts new ones, which costs the API some seconds. Reading the decision back would only shorten the window.
-No test shows it, because that needs the former release's program.
+**Fix.** The cluster's protocol revision is now 2. While the node directory lists a coordinator with a lower one, a new coordinator answers 503 to the writes that the older one would break: a save of a mix,
+[`revokes_all`](bug-WRONG-335-link-of-a-rolling-upgrade.md), and the addition of a song, which it could not read. The error names that coordinator, which still serves these writes itself.
+
+**Rejected** (not built). Reading the decision back only shortens the window, because an old coordinator's ballot looks like a new one's. Saving in the former way meanwhile needs both protocols, and brings LOSS-205 back.
+A fence on the stores would not cover archived takes. Waiting for every old coordinator of the roster would block these writes for good after one has been replaced under another id.
+
+**Cost.** During a rolling upgrade of the coordinators these three writes need a retry, until the last old one's lease has expired, about 5 s after its exit.
+
+**What remains.** An old coordinator that serves requests without being registered, because it alone is cut off from etcd or is just starting, is not seen.
+
+**Tests.** `SharingTest.WritesThatAnOlderCoordinatorWouldBreakWaitUntilItHasStopped`, `OlderCoordinatorTest.NoSongIsAddedThatItCouldNotRead`.

@@ -9,8 +9,9 @@
 namespace cuckoo::cluster {
 
 /// Counts the additions to kProtocolVersion that a node may use only once the others have them, as
-/// after a rolling upgrade. 1: EventSegment.relayed_batches.
-inline constexpr uint32_t kProtocolRevision = 1;
+/// after a rolling upgrade. 1: EventSegment.relayed_batches. 2: MixProposal,
+/// TakeAnnotations.generation_nonces, and songs whose parts are named per addition.
+inline constexpr uint32_t kProtocolRevision = 2;
 
 /// Keeps this node registered under a lease, and mirrors the registered nodes. A node that loses
 /// its lease stays listed for long enough to register again, and while etcd is unreachable.

@@ -12,6 +12,24 @@ namespace cuckoo::coordinator {
 
 inline const std::string kTestApiKey = "test-api-key";
 
+inline const std::string kOlderCoordinatorId = "coordinator-older";
+
+/// Writes the record of a coordinator of release 0.2.0, which expires after 4 s.
+inline Future<Result<cluster::Revision>> register_older_coordinator(
+    cluster::KeyValueStore& key_value_store) {
+  const Result<cluster::LeaseId> lease_id = co_await key_value_store.grant_lease(4s);
+  if (!lease_id) co_return lease_id.error();
+  pb::NodeRecord record;
+  record.set_id(kOlderCoordinatorId);
+  record.set_role(pb::NODE_ROLE_COORDINATOR);
+  record.set_rpc_address(kOlderCoordinatorId);
+  record.set_protocol_revision(1);
+  cluster::Transaction transaction;
+  transaction.puts.push_back(
+      {cluster::kNodePrefix + record.id(), record.SerializeAsString(), *lease_id});
+  co_return co_await key_value_store.commit(transaction);
+}
+
 struct TestCoordinator : TestNode {
   TestCoordinator(simulator::Simulation& simulation, const std::string& node_id,
                   RenderWorkers render_workers = {}, simulator::Bucket* bucket = nullptr,

@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include "coordinator/older_coordinators.h"
 #include "coordinator/sharing/saved_mix_api.h"
 #include "store/client/annotation_writes.h"
 
@@ -148,7 +149,8 @@ ApiReply LinkApi::revoke_links(ApiRequest request) {
   }
   const Result<SnapshotPointer> snapshot = co_await reader_.get_snapshot(request);
   if (!snapshot) co_return snapshot.error();
-  const Status status = co_await queue_.run_write(take_id, write);
+  Status status = body->revokes_all() ? check_no_older_coordinator(directory_) : Status();
+  if (status) status = co_await queue_.run_write(take_id, write);
   if (!status) co_return status.error();
   co_return api::make_json_response(pb::Empty());
 }

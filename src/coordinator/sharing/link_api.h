@@ -1,5 +1,6 @@
 #pragma once
 
+#include "cluster/node_directory.h"
 #include "coordinator/downloads/take_reader.h"
 #include "coordinator/http/api_router.h"
 #include "coordinator/rooms/member_reader.h"
@@ -10,9 +11,11 @@ namespace cuckoo::coordinator {
 /// The routes that create, describe and revoke a take's links.
 class LinkApi {
  public:
-  LinkApi(Environment environment, const Authenticator& authenticator, store::StoreClient& store,
-          TakeReader& reader, MemberReader& member_reader, AnnotationQueue& queue)
+  LinkApi(Environment environment, const cluster::NodeDirectory& directory,
+          const Authenticator& authenticator, store::StoreClient& store, TakeReader& reader,
+          MemberReader& member_reader, AnnotationQueue& queue)
       : environment_(environment),
+        directory_(directory),
         authenticator_(authenticator),
         store_(store),
         reader_(reader),
@@ -27,6 +30,7 @@ class LinkApi {
   ApiReply revoke_links(ApiRequest request);
 
   Environment environment_;
+  const cluster::NodeDirectory& directory_;
   const Authenticator& authenticator_;
   store::StoreClient& store_;
   TakeReader& reader_;

@@ -4,6 +4,7 @@
 
 #include "coordinator/export/mix_settings.h"
 #include "coordinator/http/preconditions.h"
+#include "coordinator/older_coordinators.h"
 #include "coordinator/sharing/link_access.h"
 #include "store/client/annotation_writes.h"
 
@@ -63,6 +64,7 @@ ApiReply SavedMixApi::save_mix(ApiRequest request) {
   const auto mix = request.parse_body<api::Mix>();
   if (!mix) co_return mix.error();
   status = exporting::validate_mix(*mix, take);
+  if (status) status = check_no_older_coordinator(directory_);
   if (!status) co_return status.error();
   if (request.link && !limiter_.try_consume(scheduler_.now(), take.take_id())) {
     co_return Error{ErrorCode::kRateLimited,

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "cluster/node_directory.h"
 #include "coordinator/downloads/take_reader.h"
 #include "coordinator/http/api_router.h"
 #include "coordinator/http/rate_limiter.h"
@@ -19,9 +20,13 @@ class SavedMixApi {
   static constexpr int kSavesPerSecond = 1;
   static constexpr int kSaveBurst = 10;
 
-  SavedMixApi(const Scheduler& scheduler, store::StoreClient& store, TakeReader& reader,
-              AnnotationQueue& queue)
-      : scheduler_(scheduler), store_(store), reader_(reader), queue_(queue) {}
+  SavedMixApi(const Scheduler& scheduler, const cluster::NodeDirectory& directory,
+              store::StoreClient& store, TakeReader& reader, AnnotationQueue& queue)
+      : scheduler_(scheduler),
+        directory_(directory),
+        store_(store),
+        reader_(reader),
+        queue_(queue) {}
 
   void add_routes(ApiRouter& router);
 
@@ -30,6 +35,7 @@ class SavedMixApi {
   ApiReply save_mix(ApiRequest request);
 
   const Scheduler& scheduler_;
+  const cluster::NodeDirectory& directory_;
   store::StoreClient& store_;
   TakeReader& reader_;
   AnnotationQueue& queue_;

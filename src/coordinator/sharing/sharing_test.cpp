@@ -94,6 +94,31 @@ TEST_F(SharingTest, RevokesOneLinkOrAllOnEveryCoordinator) {
   EXPECT_EQ(read_with_link(create_link(R"({"is_permanent":true})").token()).status, 200);
 }
 
+TEST_F(SharingTest, WritesThatAnOlderCoordinatorWouldBreakWaitUntilItHasStopped) {
+  const api::Link link = create_link(R"({"user_id":"user-1"})");
+  const api::Link other_link = create_link();
+  const auto save_mix = [&] {
+    return cluster.wait_for(start_save(*edge, link.participant_token(), "{}"));
+  };
+  const auto revoke_all_links = [&] {
+    return call_api("POST", take_path + "/revocations", R"({"revokes_all":true})");
+  };
+  ASSERT_TRUE(cluster.wait_for(register_older_coordinator(backend.node.key_value_store)));
+  cluster.run_for(1s);
+  EXPECT_EQ(save_mix().status, 503);
+  const http::Response refusal = revoke_all_links();
+  EXPECT_EQ(refusal.status, 503);
+  EXPECT_THAT(refusal.body, HasSubstr(kOlderCoordinatorId));
+  EXPECT_EQ(read_with_link(link.token()).status, 200);
+  EXPECT_EQ(read_with_link(create_link().token()).status, 200);
+  EXPECT_EQ(revoke_link(other_link.token()), 200);
+
+  cluster.run_for(10s);
+  EXPECT_EQ(save_mix().status, 200);
+  EXPECT_EQ(revoke_all_links().status, 200);
+  EXPECT_EQ(read_with_link(link.token()).status, 403);
+}
+
 TEST_F(SharingTest, ALinkOfAnEarlierReleaseWorksUntilItIsRevoked) {
   // room_id 0xa1, take_number 1, and expires_unix_ms 2^49 plus `low_bits`.
   const auto make_token = [](char low_bits) {

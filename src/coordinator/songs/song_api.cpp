@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include "coordinator/lyrics/lyrics.h"
+#include "coordinator/older_coordinators.h"
 
 namespace cuckoo::coordinator {
 namespace {
@@ -65,9 +66,11 @@ Future<Result<std::string>> read_track_part(std::shared_ptr<TrackTransfer> trans
 
 }  // namespace
 
-SongApi::SongApi(Random& random, objects::ObjectStore* object_store, DownloadApi& download_api,
+SongApi::SongApi(Random& random, const cluster::NodeDirectory& directory,
+                 objects::ObjectStore* object_store, DownloadApi& download_api,
                  MemberReader& member_reader)
     : random_(random),
+      directory_(directory),
       backing_finder_(download_api.get_queue(), object_store),
       download_api_(download_api),
       member_reader_(member_reader) {
@@ -113,7 +116,8 @@ ApiReply SongApi::handle_request(Handler handler, ApiRequest request) {
 
 ApiReply SongApi::add_song(ApiRequest request) {
   const std::string title = request.get_text("title");
-  const Status status = check_display_text("title", title, kMaxTitleBytes);
+  Status status = check_display_text("title", title, kMaxTitleBytes);
+  if (status) status = check_no_older_coordinator(directory_);
   if (!status) co_return status.error();
   const auto file = co_await download_api_.receive_file(request.http.body_reader);
   if (!file) co_return file.error();

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "cluster/node_directory.h"
 #include "coordinator/downloads/backing_finder.h"
 #include "coordinator/downloads/download_api.h"
 #include "coordinator/rooms/member_reader.h"
@@ -11,7 +12,8 @@ namespace cuckoo::coordinator {
 class SongApi {
  public:
   /// Without an `object_store`, every request gets kConflict.
-  SongApi(Random& random, objects::ObjectStore* object_store, DownloadApi& download_api,
+  SongApi(Random& random, const cluster::NodeDirectory& directory,
+          objects::ObjectStore* object_store, DownloadApi& download_api,
           MemberReader& member_reader);
 
   void add_routes(ApiRouter& router);
@@ -29,6 +31,7 @@ class SongApi {
   ApiReply get_track(ApiRequest request);
 
   Random& random_;
+  const cluster::NodeDirectory& directory_;
   std::optional<SongLibrary> library_;
   BackingFinder backing_finder_;
   DownloadApi& download_api_;
