@@ -1493,7 +1493,7 @@ components:
         previous_tickets:
           type: array
           items: {type: string}
-          description: Up to 16 of the guest's earlier tickets for the room, newest first. The new ticket keeps the user id of a seated guest with this name, or else of one whom a host has muted, or else of the first ticket that has this name and is not revoked. Invalid and expired tickets, and those of another role, are ignored.
+          description: Up to 16 of the guest's earlier tickets for the room, newest first. The new ticket keeps the user id of a guest with this name who is seated or whom a host has muted, or else of the first ticket that has this name and is not revoked. While a host has muted the user of any of them, a new seat starts muted. Invalid and expired tickets, and those of another role, are ignored.
     Guest:
       type: object
       required: [user_id, ticket, expires_unix_ms]

@@ -13,7 +13,7 @@ It discarded tickets that were good (SEC-260), kept one that was dead (HANG-290)
 | The page remembers the mute, and mutes the new id itself | The page cannot tell a host's mute from other mutes, and the guest could undo it with one tap |
 | **The page asks for a ticket at every join, and sends its previous ones** | Chosen |
 
-The coordinator has read the room's record for that request anyway. Among the previous tickets of the invitation's role, it keeps the id of a seated user with the same name, or else of a user whom a host has muted, or else of one with the same name that is not revoked.
+The coordinator has read the room's record for that request anyway. Among the previous tickets of the invitation's role, it keeps the id of a user with the same name who is seated, muted by a host or not revoked. A host's mute of any of them passes to the new ticket.
 Its first rule ignored [the role](bugs/bug-SEC-400-revoked-host-regains-role.md) and [the guest's own seat](bugs/bug-WRONG-401-guest-takes-another-id.md).
 The page then has one decision, by the error's code: if the invitation is refused, it tries the stored ticket, because a seat outlasts the invitation.
 

@@ -10,4 +10,4 @@
 
 **Cost.** One more request for each join. Two people who share a browser share a host's mute.
 
-**Tests.** `tests/browser/room_page_guest_test.js`; `InvitationRulesTest.NewTicketContinuesAMutedUserOrOneWithTheSameName`; `tests/python/invitation_checks.py`
+**Tests.** `tests/browser/room_page_guest_test.js`; `InvitationRulesTest.NewTicketContinuesOnlyAUserWithTheSameName`; `tests/python/invitation_checks.py`

@@ -126,16 +126,20 @@ async function checkMuteByHostOutlastsAnotherName(room) {
   const firstTab = await room.joinInNewTab("Ana");
   const userId = await getOwnUserId(firstTab);
   await room.sendCommand("set_muted", { user_id: userId, flag: true });
-  await firstTab.close();
   const page = await room.joinInNewTab("Bea");
+  const secondUserId = await getOwnUserId(page);
   assert.deepEqual(
     (await room.listMembers()).map((member) => [member.user_id, member.name, member.is_muted]),
-    [[userId, "Bea", true]],
+    [
+      [userId, "Ana", true],
+      [secondUserId, "Bea", true],
+    ],
   );
-  await waitForText(page, "#guest-id", `${userId} (Ana, Bea)`);
+  await firstTab.close();
+  await waitForText(page, "#guest-id", `${userId} (Ana)`);
   await clickButton(page, "Unmute me");
   await waitForText(page, "[role=alert]", "The host has muted you.");
-  await room.sendCommand("set_muted", { user_id: userId, flag: false });
+  await room.sendCommand("set_muted", { user_id: secondUserId, flag: false });
   await waitForText(page, "#microphone-state", "Your microphone is on.");
   assert.ok(await page.locator("[role=alert]").isHidden());
 }

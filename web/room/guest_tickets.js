@@ -19,16 +19,6 @@ function listVisitsOfRole(link) {
 }
 
 /**
- * A muted user id continues under another name, and its erasure covers the recordings of each.
- * @param {string | undefined} names Separated by commas.
- * @param {string} name
- */
-function appendName(names, name) {
-  if (!names) return name;
-  return `, ${names}, `.includes(`, ${name}, `) ? names : `${names}, ${name}`;
-}
-
-/**
  * @param {InvitationLink} link
  * @param {string} name
  * @param {Guest} guest
@@ -45,10 +35,7 @@ function recordTicket(link, name, guest) {
     role: link.role,
     name,
     guest,
-    namesByUserId: {
-      ...earlier?.namesByUserId,
-      [guest.user_id]: appendName(earlier?.namesByUserId?.[guest.user_id], name),
-    },
+    namesByUserId: { [guest.user_id]: name, ...earlier?.namesByUserId },
     takes: (earlier?.takes ?? []).map((take) =>
       take.sharePath ? take : { ticket: earlier?.guest?.ticket, ...take },
     ),

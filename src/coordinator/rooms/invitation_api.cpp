@@ -124,6 +124,7 @@ ApiReply InvitationApi::create_guest(ApiRequest request) {
   claims.set_room_id(request.room_id);
   claims.set_user_id(continued != nullptr ? continued->user_id()
                                           : fmt::format("guest-{:016x}", environment_.random()));
+  claims.set_muted_user_id(mixer::find_muted_user_id(*record, previous_tickets, invitation.role()));
   claims.set_name(body->name());
   claims.set_is_name_public(true);
   claims.set_role(invitation.role());

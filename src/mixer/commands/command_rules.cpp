@@ -70,7 +70,7 @@ Status check_permission(const pb::RoomRecord& record, const pb::RoomCommandReque
     case pb::COMMAND_SET_READY:
     case pb::COMMAND_SET_MUTED:
     case pb::COMMAND_SET_GAIN:
-      if (command.user_id() == issuer.user_id()) return check_restriction(record, command);
+      if (command.user_id() == issuer.user_id()) return check_restriction(record, issuer, command);
       return make_denial("only a host may send this command for another member");
     case pb::COMMAND_REMOVE:
     case pb::COMMAND_CLOSE:
@@ -404,6 +404,8 @@ Result<pb::RoomEvent> decide_join(const pb::RoomRecord& record,
   if (timed_out != nullptr && request.join().is_resumption()) {
     member->set_is_muted(member->is_muted() || timed_out->is_muted());
     member->set_gain_db(timed_out->gain_db());
+  } else if (seated == nullptr && has_inherited_mute(record, claims)) {
+    member->set_is_muted(true);
   }
   if (!check_capture_gap_limit(record, claims.user_id())) member->set_is_muted(true);
   member->set_user_id(claims.user_id());

@@ -99,17 +99,24 @@ Status check_guest_join(const pb::RoomRecord& record, const pb::RoomJoinRequest&
 const pb::TicketClaims* find_continued_ticket(const pb::RoomRecord& record,
                                               std::span<const pb::TicketClaims> previous_tickets,
                                               const std::string& name, pb::Role role) {
-  const pb::TicketClaims* muted_ticket = nullptr;
   const pb::TicketClaims* same_name_ticket = nullptr;
   for (const pb::TicketClaims& ticket : previous_tickets) {
-    if (ticket.role() != role) continue;
-    const bool is_muted = has_imposed_mute(record, ticket.user_id());
-    if (is_muted && muted_ticket == nullptr) muted_ticket = &ticket;
-    if (ticket.name() != name) continue;
-    if (is_muted || check_seated_member(record, ticket)) return &ticket;
+    if (ticket.role() != role || ticket.name() != name) continue;
+    if (has_imposed_mute(record, ticket.user_id()) || check_seated_member(record, ticket))
+      return &ticket;
     if (same_name_ticket == nullptr && check_ticket(record, ticket)) same_name_ticket = &ticket;
   }
-  return muted_ticket != nullptr ? muted_ticket : same_name_ticket;
+  return same_name_ticket;
+}
+
+std::string find_muted_user_id(const pb::RoomRecord& record,
+                               std::span<const pb::TicketClaims> previous_tickets, pb::Role role) {
+  for (const pb::TicketClaims& ticket : previous_tickets) {
+    if (ticket.role() != role) continue;
+    if (has_imposed_mute(record, ticket.user_id())) return ticket.user_id();
+    if (has_inherited_mute(record, ticket)) return ticket.muted_user_id();
+  }
+  return {};
 }
 
 void update_invitations(pb::RoomRecord& record, const pb::RoomEvent& event) {

@@ -30,11 +30,14 @@ Status check_invitation_state(const pb::RoomRecord& record, const pb::Command& c
 Status check_guest_join(const pb::RoomRecord& record, const pb::RoomJoinRequest& request);
 
 /// Returns the one of a guest's `previous_tickets` whose user id a new ticket for `name` and `role`
-/// keeps, or null. All tickets of a user id have one role, because they share its seat. A host's
-/// mute is bound to the user id, so a muted user keeps it under any name that has no seat.
+/// keeps, or null. All tickets of a user id have one role, because they share its seat.
 const pb::TicketClaims* find_continued_ticket(const pb::RoomRecord& record,
                                               std::span<const pb::TicketClaims> previous_tickets,
                                               const std::string& name, pb::Role role);
+
+/// Returns TicketClaims::muted_user_id for that new ticket, so that another name ends no mute.
+std::string find_muted_user_id(const pb::RoomRecord& record,
+                               std::span<const pb::TicketClaims> previous_tickets, pb::Role role);
 
 /// Call it before the event is applied to the record's state.
 void update_invitations(pb::RoomRecord& record, const pb::RoomEvent& event);

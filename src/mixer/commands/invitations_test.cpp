@@ -147,10 +147,41 @@ TEST_F(InvitationRulesTest, RestrictionOfAnotherUserDoesNotTakeASeatedGuestsUser
   ASSERT_TRUE(send_command(pb::COMMAND_SET_MUTED, "first", true));
   EXPECT_EQ(find_singer_ticket(tickets, "Ben"), &tickets[1]);
   ASSERT_TRUE(send_command(pb::COMMAND_LEAVE, "second"));
-  EXPECT_EQ(find_singer_ticket(tickets, "Ben"), tickets.data());
+  EXPECT_EQ(find_singer_ticket(tickets, "Ben"), &tickets[1]);
+  EXPECT_EQ(find_singer_ticket(tickets, "Cy"), nullptr);
 }
 
-TEST_F(InvitationRulesTest, NewTicketContinuesAMutedUserOrOneWithTheSameName) {
+TEST_F(InvitationRulesTest, AnotherGuestOfADeviceInheritsAHostsMuteUntilAHostEndsIt) {
+  const uint32_t id = create_invitation(pb::ROLE_SINGER)->sequence();
+  const std::vector first_tickets{make_guest("first", id)};
+  ASSERT_TRUE(join_guest(first_tickets[0]));
+  EXPECT_EQ(find_muted_user_id(record, first_tickets, pb::ROLE_SINGER), "");
+  ASSERT_TRUE(send_command(pb::COMMAND_SET_MUTED, "first", true));
+  EXPECT_EQ(find_muted_user_id(record, first_tickets, pb::ROLE_HOST), "");
+  std::vector tickets{make_guest("second", id)};
+  pb::TicketClaims& second = tickets[0];
+  second.set_muted_user_id(find_muted_user_id(record, first_tickets, pb::ROLE_SINGER));
+  EXPECT_EQ(find_muted_user_id(record, tickets, pb::ROLE_SINGER), "first");
+  const auto unmute_self = [&] {
+    return submit_request(make_request(pb::COMMAND_SET_MUTED, "second"), second);
+  };
+
+  EXPECT_TRUE(join_guest(second)->member().is_muted());
+  EXPECT_EQ(record.state().members_size(), 2);
+  EXPECT_TRUE(unmute_self().has_error(ErrorCode::kPermissionDenied));
+  EXPECT_TRUE(join_guest(second)->member().is_muted());
+  ASSERT_TRUE(send_command(pb::COMMAND_SET_MUTED, "second", false));
+  EXPECT_FALSE(join_guest(second)->member().is_muted());
+
+  ASSERT_TRUE(send_command(pb::COMMAND_LEAVE, "second"));
+  second.set_issued_sequence(record.state().sequence());
+  EXPECT_TRUE(join_guest(second)->member().is_muted());
+  ASSERT_TRUE(send_command(pb::COMMAND_SET_MUTED, "first", false));
+  EXPECT_TRUE(unmute_self());
+  EXPECT_EQ(find_muted_user_id(record, tickets, pb::ROLE_SINGER), "");
+}
+
+TEST_F(InvitationRulesTest, NewTicketContinuesOnlyAUserWithTheSameName) {
   const uint32_t id = create_invitation(pb::ROLE_SINGER)->sequence();
   std::vector tickets{make_guest("first", id), make_guest("second", id)};
   tickets[0].set_name("Ana");
@@ -161,9 +192,12 @@ TEST_F(InvitationRulesTest, NewTicketContinuesAMutedUserOrOneWithTheSameName) {
   ASSERT_TRUE(send_command(pb::COMMAND_REMOVE, "first"));
   EXPECT_EQ(find_singer_ticket(tickets, "Ana"), nullptr);
   ASSERT_TRUE(send_command(pb::COMMAND_SET_MUTED, "second", true));
-  EXPECT_EQ(find_singer_ticket(tickets, "Cy"), &tickets[1]);
+  EXPECT_EQ(find_singer_ticket(tickets, "Cy"), nullptr);
+  EXPECT_EQ(find_muted_user_id(record, tickets, pb::ROLE_SINGER), "second");
   ASSERT_TRUE(send_command(pb::COMMAND_REMOVE, "second"));
-  EXPECT_EQ(find_singer_ticket(tickets, "Ana"), &tickets[1]);
+  EXPECT_EQ(find_singer_ticket(tickets, "Ben"), &tickets[1]);
+  EXPECT_EQ(find_singer_ticket(tickets, "Ana"), nullptr);
+  EXPECT_EQ(find_muted_user_id(record, tickets, pb::ROLE_SINGER), "second");
 }
 
 TEST_F(InvitationRulesTest, InvitationsFollowAForwardStepOfTheWallClocks) {

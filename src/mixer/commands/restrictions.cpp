@@ -21,9 +21,11 @@ const Restriction& get_restriction(const pb::RoomRecord& record, const std::stri
 
 }  // namespace
 
-Status check_restriction(const pb::RoomRecord& record, const pb::Command& command) {
+Status check_restriction(const pb::RoomRecord& record, const pb::TicketClaims& issuer,
+                         const pb::Command& command) {
   const Restriction& restriction = get_restriction(record, command.user_id());
-  if (command.kind() == pb::COMMAND_SET_MUTED && !command.flag() && restriction.is_muted())
+  if (command.kind() == pb::COMMAND_SET_MUTED && !command.flag() &&
+      (restriction.is_muted() || has_inherited_mute(record, issuer)))
     return Error{ErrorCode::kPermissionDenied, "only a host may undo a host's mute"};
   if (command.kind() == pb::COMMAND_SET_GAIN && restriction.has_max_gain_db() &&
       command.gain_db() > restriction.max_gain_db()) {
@@ -49,6 +51,10 @@ bool is_restricted(const pb::RoomRecord& record, const std::string& user_id) {
 
 bool has_imposed_mute(const pb::RoomRecord& record, const std::string& user_id) {
   return get_restriction(record, user_id).is_muted();
+}
+
+bool has_inherited_mute(const pb::RoomRecord& record, const pb::TicketClaims& claims) {
+  return !claims.muted_user_id().empty() && has_imposed_mute(record, claims.muted_user_id());
 }
 
 void record_restriction(pb::RoomRecord& record, const pb::RoomEvent& event) {
