@@ -5,6 +5,7 @@
 
 #include "base/log.h"
 #include "cluster/etcd_confirmation.h"
+#include "mixer/admission/seat_cost_meter.h"
 #include "mixer/admission/seat_price.h"
 #include "mixer/link_exchange.h"
 #include "mixer/mixer_metrics.h"
@@ -48,6 +49,7 @@ class MixerNode final : public Mixer {
                             writer_callbacks);
       writers_.add_writer(threads_.back().get_writer());
       copy_counters(index);
+      if (options_.read_mix_thread_cpu_time) measure_seat_cost(index);
       exchange_messages(threads_.back());
     }
     take_writer_->set_other_writers(writers_);
@@ -293,6 +295,23 @@ class MixerNode final : public Mixer {
           counters_[thread_index].overloaded_heartbeats + kMinOverloadedHeartbeats)
         quarantine_end_times_[thread_index] = environment_.scheduler.now() + kOverloadQuarantine;
       counters_[thread_index] = *counters;
+      co_await environment_.scheduler.sleep_for(kCounterInterval);
+    }
+  }
+
+  Detached measure_seat_cost(size_t thread_index) {
+    const auto seat_limit = static_cast<int>(options_.thread_seat_limit);
+    const auto sample = std::make_shared<SeatCostMeter::Sample>();
+    const MixThread::Task task = [sample, seat_limit,
+                                  read_cpu_time = options_.read_mix_thread_cpu_time](
+                                     MixThread& thread, Time now) {
+      const int64_t free_seat_count = thread.get_context().overload.get_free_channel_count();
+      *sample = {now, read_cpu_time(), static_cast<int>(seat_limit - free_seat_count)};
+    };
+    for (SeatCostMeter meter(seat_limit, options_.core_share);;) {
+      co_await threads_[thread_index].post_task(task);
+      meter.add_sample(*sample);
+      planner_.set_measured_seat_limit(thread_index, meter.get_seat_limit());
       co_await environment_.scheduler.sleep_for(kCounterInterval);
     }
   }

@@ -60,6 +60,9 @@ struct MixerOptions {
   std::function<uint64_t()> count_browser_datagrams = [] { return 0; };
   /// Returns the CPU time of the calling thread. If it is empty, only seats limit admission.
   std::function<Duration()> read_cpu_time;
+  /// The same, for calls on a mix thread. If it is set, a thread whose seats take more time than
+  /// `thread_seat_limit` allows for admits fewer.
+  std::function<Duration()> read_mix_thread_cpu_time;
   /// Seats that one mix thread can serve on time, failover reserve included.
   uint32_t thread_seat_limit = 0;
   /// The loss for which seats are kept free.

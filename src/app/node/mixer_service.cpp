@@ -143,6 +143,7 @@ Result<mixer::MixerOptions> choose_mixing_options(const config::NodeConfig& conf
   options.silence_timeouts.member += config.extra_silence_timeout_s * 1s;
   options.silence_timeouts.abandoned_song += config.extra_silence_timeout_s * 1s;
   if (options.thread_seat_limit == 0) {
+    options.read_mix_thread_cpu_time = options.read_cpu_time;
     options.thread_seat_limit =
         mixer::compute_thread_seat_limit({.engine_cost_per_member = measure_engine_cost(*engine),
                                           .thread_count = thread_count,

@@ -19,6 +19,7 @@ int get_standby_quota(const pb::PeerStatus::Thread& thread, double load_share) {
 CapacityPlanner::CapacityPlanner(const PeerSet& peers, size_t thread_count, int thread_seat_limit)
     : peers_(peers),
       thread_seat_limit_(thread_seat_limit),
+      measured_seat_limits_(thread_count, thread_seat_limit),
       thread_seats_(thread_count),
       moving_seats_(thread_count),
       is_rebalancing_(thread_count) {}
@@ -30,6 +31,13 @@ int CapacityPlanner::compute_thread_capacity(pb::MixerLoss loss) const {
 
 int CapacityPlanner::get_thread_capacity() const {
   return compute_thread_capacity(peers_.get_reserve().get_reserved_loss());
+}
+
+int CapacityPlanner::compute_measured_capacity(size_t thread_index) const {
+  if (measured_seat_limits_[thread_index] == thread_seat_limit_) return get_thread_capacity();
+  // A capacity of 0 means that no standby answers.
+  return std::max(get_thread_capacity() * measured_seat_limits_[thread_index] / thread_seat_limit_,
+                  1);
 }
 
 pb::MixerLoss CapacityPlanner::find_covered_loss() const {
@@ -48,7 +56,9 @@ int CapacityPlanner::get_reserved_seats() const {
 }
 
 int CapacityPlanner::get_seat_capacity() const {
-  int own_capacity = get_thread_capacity() * static_cast<int>(thread_seats_.size());
+  int own_capacity = 0;
+  for (size_t index = 0; index < thread_seats_.size(); ++index)
+    own_capacity += compute_measured_capacity(index);
   if (tunnel_seats_ > 0) {
     own_capacity -= tunnel_seats_;
     // One thread relays all tunnels, and keeps the same reserve as a mix thread.
@@ -120,6 +130,7 @@ std::optional<size_t> CapacityPlanner::choose_thread(int seat_count) const {
     if (get_free_seats(index) < seat_count ||
         (best_index && thread_seats_[index] >= thread_seats_[*best_index]))
       continue;
+    if (thread_seats_[index] + seat_count > compute_measured_capacity(index)) continue;
     // The last room can pass a quota by less than its size; the seat limit's slack covers that.
     const auto has_quota = [=](const Candidate& candidate) {
       return candidate.unused_quota > 0 && candidate.free_standby_seats >= seat_count;

@@ -56,6 +56,10 @@ class CapacityPlanner {
   void replace_reservation(Reservation& reservation, const Reservation& replacement);
   /// The time that tunnels and browsers take, in seats, is deducted from the mixer's capacity.
   void set_tunnel_seats(int seat_count) { tunnel_seats_ = seat_count; }
+  /// `seat_limit` is SeatCostMeter's. It only refuses new rooms, because moves would add work.
+  void set_measured_seat_limit(size_t thread_index, int seat_limit) {
+    measured_seat_limits_[thread_index] = seat_limit;
+  }
 
   [[nodiscard]] int get_thread_capacity() const;
   [[nodiscard]] int get_free_seats(size_t thread_index) const {
@@ -85,12 +89,15 @@ class CapacityPlanner {
 
  private:
   [[nodiscard]] int compute_thread_capacity(pb::MixerLoss loss) const;
+  /// The thread's capacity, in proportion to its measured seat limit.
+  [[nodiscard]] int compute_measured_capacity(size_t thread_index) const;
   /// Negative while the peers together hold seats above their capacity, which will move here.
   [[nodiscard]] int sum_peer_free_seats() const;
 
   const PeerSet& peers_;
   const int thread_seat_limit_;
   int tunnel_seats_ = 0;
+  std::vector<int> measured_seat_limits_;
   std::vector<int> thread_seats_;
   std::vector<int> moving_seats_;
   std::vector<bool> is_rebalancing_;
