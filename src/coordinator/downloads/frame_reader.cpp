@@ -49,7 +49,9 @@ Future<Result<std::string>> FrameReader::list_frames(TakeId take_id, uint32_t re
     if (revision == store::kNewestRevision) revision = token_revision.value_or(0);
     if (revision == 0 || revision != token_revision) co_return make_page_token_error();
   }
-  const Result<api::Take> take = co_await take_reader_.get_finished_take(take_id, revision);
+  auto pending_take = page_token.empty() ? take_reader_.get_finished_take(take_id, revision)
+                                         : take_reader_.reread_finished_take(take_id, revision);
+  const Result<api::Take> take = co_await pending_take;
   if (!take) co_return take.error();
   revision = take->revision();
   const std::string suffix = revision == 1 ? "" : std::to_string(revision);

@@ -216,6 +216,23 @@ TEST_F(TakeApiTest, SealedTakeIsFinishedOnlyOnceItsRoomRecordMarksIt) {
   EXPECT_EQ(call_api<api::Take>("GET", get_take_path(1))->state(), api::TAKE_STATE_FINISHED);
 }
 
+TEST_F(TakeApiTest, LaterPagesOfFramesDoNotWaitForEtcd) {
+  finish_take(1, 2500);
+  const std::string frames_path = get_take_path(1) + "/frames?page_token=";
+  const std::string token = call_api<api::FramePage>("GET", frames_path)->next_page_token();
+  set_open_takes({2});
+  EXPECT_EQ(call_api<api::FramePage>("GET", get_take_path(2) + "/frames?page_token=" + token)
+                .error()
+                .code,
+            ErrorCode::kConflict);
+
+  cluster.simulation.network.add_partition({"coordinator-0"}, {"etcd-0", "etcd-1", "etcd-2"});
+  const Time start_time = coordinator.node.get_environment().scheduler.now();
+  EXPECT_EQ(call_api<api::FramePage>("GET", frames_path + token)->frames_size(),
+            2500 - store::kMaxFramesPerPage);
+  EXPECT_LT(coordinator.node.get_environment().scheduler.now() - start_time, 100ms);
+}
+
 TEST_F(TakeApiTest, TakeWhoseMixerDiedAfterTheSealHasOneStateWithAndWithoutEtcd) {
   finish_take(1);
   set_open_takes({1, 5}, true);

@@ -105,6 +105,12 @@ Future<Result<api::Take>> TakeReader::get_finished_take(TakeId take_id, uint32_t
                               api::format_enum(take->state()))};
 }
 
+Future<Result<api::Take>> TakeReader::reread_finished_take(TakeId take_id, uint32_t revision) {
+  Result<api::Take> take = co_await read_sealed_take(take_id, revision, RangeListing::kAsStored);
+  if (!take.has_error(ErrorCode::kNotFound)) co_return std::move(take);
+  co_return co_await get_finished_take(take_id, revision);
+}
+
 Future<Result<SnapshotPointer>> TakeReader::get_snapshot(TakeId take_id, uint32_t revision) {
   const Result<SnapshotPointer> snapshot = co_await snapshots_.get_snapshot(take_id, revision);
   if (!snapshot.has_error(ErrorCode::kNotFound)) co_return snapshot;

@@ -27,6 +27,10 @@ class TakeReader {
                                               uint32_t revision = store::kNewestRevision,
                                               RangeListing listing = RangeListing::kAsStored);
 
+  /// Like get_finished_take(), but reads etcd only if the stores lack the revision. For a caller
+  /// that has seen the take finished, and so need not wait for the room's record to agree.
+  Future<Result<api::Take>> reread_finished_take(TakeId take_id, uint32_t revision);
+
   /// Like get_finished_take(), and as current, but cheap enough for every range request.
   Future<Result<SnapshotPointer>> get_snapshot(TakeId take_id, uint32_t revision);
   /// Returns the one that was read for the request's link, if there is one.
