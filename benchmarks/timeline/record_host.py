@@ -8,11 +8,13 @@ harness or a node's id. summarize.py reads them.
 
 import argparse
 import contextlib
+import http.client
 import json
 import lzma
 import os
 import pathlib
 import re
+import signal
 import ssl
 import subprocess
 import sys
@@ -82,7 +84,7 @@ class Node:
             with urllib.request.urlopen(self.origin + "/metrics", timeout=1,
                                         context=self.tls_context) as response:
                 lines = response.read().decode().splitlines()
-        except OSError:
+        except (OSError, http.client.HTTPException):
             return {"failed_scrapes": 1}
         pairs = (line.rsplit(" ", 1) for line in lines if not line.startswith("#")
                  and (self.tls_context is None or ETCD_METRICS.match(line)))
@@ -117,8 +119,8 @@ class Sampler:
                     for line in read_lines(thread + "/children") for child in line.split()]
         for child in set(children) - set(self.nodes):
             arguments = "".join(read_lines(f"/proc/{child}/cmdline")).split("\0")[:-1]
-            # Until its exec, a child has the harness's arguments.
-            if arguments and "cuckoo-harness" not in arguments[0]:
+            if any(argument.endswith("/node.toml") or argument.startswith("--listen-client-urls=")
+                   for argument in arguments):
                 self.nodes[child] = Node(arguments)
         return {child: self.nodes[child] for child in children if child in self.nodes}
 
@@ -151,6 +153,7 @@ def main() -> int:
     options = parser.parse_args()
     probe = EchoProbe(*options.probe) if options.probe else None
     with subprocess.Popen(options.command) as harness, lzma.open(options.sample_file, "wt") as file:
+        signal.signal(signal.SIGTERM, lambda *_: harness.terminate())
         sampler = Sampler(harness.pid)
         while harness.poll() is None:
             sample = sampler.take_sample()

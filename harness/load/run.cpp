@@ -152,6 +152,8 @@ class Run {
     if (!access) return access.error();
     access_ = *access;
     if (options_.shards == nullptr) return wait_until_ready();
+    if (const Status status = wait_for_shards("nodes started", kShardStartTimeout); !status)
+      return status.error();
     Result<api::ClusterStatus> status = wait_for_all_mixers();
     if (!status) return status;
     // All shards plan the rooms from the first one's status.

@@ -13,6 +13,7 @@ from typing import Any
 
 from local_cluster import start_cluster
 
+ROOT = Path(__file__).resolve().parents[2]
 WORKLOAD = """
 name = "small"
 seed = 1
@@ -46,7 +47,7 @@ class HarnessTest(unittest.TestCase):
         return self.run_harness("run", "workload.toml", "--output-dir", output_directory, *options)
 
     def rehearse_hosts(self, programs: Path, host_count: int, *options: str) -> None:
-        script = Path(__file__).resolve().parents[2] / "scripts/rehearse-hosts"
+        script = ROOT / "scripts/rehearse-hosts"
         subprocess.run([str(script), str(programs), str(host_count), "hosts", "workload.toml",
                         "--set", "cluster.coordinators=1", *options],
                        cwd=self.directory, timeout=180)
@@ -114,13 +115,17 @@ class HarnessTest(unittest.TestCase):
         (self.directory / "hosts/merged").rename(self.directory / "output")
         self.assert_takes_are_intact()
         self.assertGreater(self.read_report()["checks"]["failover_gap"]["cases"], 0)
-        for index, own_mixers in enumerate([(), ("mixer-0", "mixer-1"), ("mixer-2", "mixer-3")]):
+        for index, own_mixers in enumerate([(), ("mixer-0", "mixer-2"), ("mixer-1", "mixer-3")]):
             dump = self.run_harness("dump", f"hosts/shard-{index}").stdout
             records = [json.loads(line) for line in dump.splitlines()]
             for room in (record for record in records if record["type"] == "room"):
                 placement = next(record for record in records if record["type"] == "placements"
                                  and record["room"] == room["room"])
                 self.assertIn(dict(room["mixer_nodes"])[placement["mixer_ids"][0]], own_mixers)
+        tables = subprocess.check_output([ROOT / "benchmarks/timeline/summarize.py", "hosts"],
+                                         cwd=self.directory, text=True)
+        for row in ("| sealed |", "| gap at kill mixer", "| store rpc_served AppendRequest |"):
+            self.assertIn(row, tables)
 
     def test_taps_cover_a_room_that_is_never_closed(self) -> None:
         # The room moves to another host's mixer, and then loses the only coordinator.
