@@ -26,6 +26,7 @@ kill-etcd-follower, kill-etcd-leader, restart-etcd)";
 
 /// With a margin for an overload.
 constexpr Duration kVisitDuration = 5s;
+constexpr double kSongSeconds = 210;
 
 struct Workload {
   uint32_t room_count = 0;
@@ -40,9 +41,13 @@ struct Workload {
   }
   /// Returns the number of rooms that would make the busiest phase's calls without a speedup.
   [[nodiscard]] double get_equivalent_room_count() const {
-    constexpr double kSongSeconds = 210;
     return get_max_room_count() * std::ranges::max(phases, {}, &Phase::speedup).speedup +
            std::ranges::max(phases, {}, &Phase::visit_rate).visit_rate * kSongSeconds;
+  }
+  /// The same for the stops and settlements of the largest burst.
+  [[nodiscard]] double get_burst_room_count() const {
+    return std::ranges::max(phases, {}, &Phase::stopped_room_count).stopped_room_count *
+           kSongSeconds / to_seconds(kBurstDuration);
   }
 };
 
@@ -92,9 +97,9 @@ size_t run_workload(ClusterClients& clients, BenchmarkCluster* cluster, Workload
     phase.end_time += start_time.time_since_epoch();
   }
   // A thread that is saturated delays the settlements, and its timeouts look like the cluster's.
-  std::vector<std::jthread> threads(
-      std::min(platform::get_allowed_cores().size(),
-               static_cast<size_t>(std::ceil(workload.get_equivalent_room_count() / 10'000))));
+  const double room_count = workload.get_equivalent_room_count() + workload.get_burst_room_count();
+  std::vector<std::jthread> threads(std::min(platform::get_allowed_cores().size(),
+                                             static_cast<size_t>(std::ceil(room_count / 10'000))));
   for (size_t index = 0; index < threads.size(); ++index) {
     threads[index] = std::jthread(generate_load, std::cref(clients), std::ref(latencies),
                                   std::ref(takes), std::cref(workload), index, threads.size());
