@@ -8,6 +8,11 @@ namespace {
 
 constexpr Duration kMaxInferredCommitLatency = 3s;
 constexpr Duration kCommitEstimateLifetime = 2s;
+constexpr Duration kConsentEstimateLifetime = 1s;
+/// The notice period has that much to spare.
+constexpr Duration kMaxQuickConsentLatency = 60ms;
+/// A longer one is a pause of this mixer, because the requests time out sooner.
+constexpr Duration kMaxConsentLatency = 500ms;
 
 }  // namespace
 
@@ -69,10 +74,10 @@ void EventScheduler::record_commit(Time start_time, const CommitOutcome& outcome
   // A commit that started later and has already succeeded shows the present latency better.
   const bool is_outdated = commit_estimate_.success_time > start_time + commit_estimate_.latency;
   if (!is_outdated && outcome.revision) {
-    commit_estimate_ = {outcome.latency, scheduler_.now()};
+    commit_estimate_.set_latency(outcome.latency, scheduler_.now());
   } else if (!is_outdated && !outcome.revision.has_error(ErrorCode::kConflict)) {
     // A write that failed shows only a lower bound.
-    commit_estimate_ = {std::max(commit_estimate_.latency, outcome.latency)};
+    commit_estimate_.set_latency(std::max(commit_estimate_.latency, outcome.latency));
   }
 }
 
@@ -81,7 +86,7 @@ void EventScheduler::inherit_commit_latency(const pb::RoomRecord& stored) {
   Duration latency = stored.commit_latency_ms() * 1ms;
   if (latency > kSlowCommitThreshold && get_notice_period(stored)) {
     // The predecessor has just measured it, so no inference from another room replaces it.
-    commit_estimate_ = {latency, scheduler_.now()};
+    commit_estimate_.set_latency(latency, scheduler_.now());
     return;
   }
   // The positions of a predecessor that expected a quick commit are late by that commit's latency,
@@ -91,15 +96,32 @@ void EventScheduler::inherit_commit_latency(const pb::RoomRecord& stored) {
     latency += std::clamp(shortfall, Duration(), kMaxInferredCommitLatency);
   const bool corrects_inference =
       get_notice_period(stored) && commit_estimate_.success_time == Time::min();
-  if (corrects_inference || latency > commit_estimate_.latency) commit_estimate_ = {latency};
+  if (corrects_inference || latency > commit_estimate_.latency)
+    commit_estimate_.set_latency(latency);
 }
 
 bool EventScheduler::is_estimate_recent() const {
   return commit_estimate_.success_time > scheduler_.now() - kCommitEstimateLifetime;
 }
 
+void EventScheduler::record_consent(Time start_time) {
+  const Duration latency = scheduler_.now() - start_time;
+  if (latency <= std::max(kMaxQuickConsentLatency, get_consent_allowance()) ||
+      latency > kMaxConsentLatency)
+    return;
+  commit_estimate_.consent_latency = latency;
+  commit_estimate_.consent_time = scheduler_.now();
+}
+
+Duration EventScheduler::get_consent_allowance() const {
+  return commit_estimate_.consent_time > scheduler_.now() - kConsentEstimateLifetime
+             ? commit_estimate_.consent_latency
+             : Duration();
+}
+
 Tick EventScheduler::get_earliest_tick() const {
-  return get_tick_at(get_room_time_() + commit_estimate_.latency + kNoticePeriod);
+  return get_tick_at(get_room_time_() + commit_estimate_.latency + get_consent_allowance() +
+                     kNoticePeriod);
 }
 
 Tick EventScheduler::get_announcement_tick() const {

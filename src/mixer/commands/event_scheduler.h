@@ -44,6 +44,10 @@ class EventScheduler {
   void inherit_commit_latency(const pb::RoomRecord& stored);
   [[nodiscard]] Duration get_commit_latency() const { return commit_estimate_.latency; }
   [[nodiscard]] bool is_estimate_recent() const;
+  /// The standbys have just consented to a request of `start_time`.
+  void record_consent(Time start_time);
+  /// How much later new positions are, so that slow consents do not use up their notice period.
+  [[nodiscard]] Duration get_consent_allowance() const;
 
  private:
   [[nodiscard]] Tick get_earliest_tick() const;

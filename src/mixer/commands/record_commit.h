@@ -7,9 +7,17 @@ namespace cuckoo::mixer {
 /// How long etcd takes to commit a room's record. The rooms of a mixer share one estimate, so that
 /// one room's slow commit spares the others a rewrite.
 struct CommitEstimate {
+  void set_latency(Duration new_latency, Time new_success_time = Time::min()) {
+    latency = new_latency;
+    success_time = new_success_time;
+  }
+
   Duration latency{};
   /// When a commit of that latency succeeded, unless it is inferred.
   Time success_time = Time::min();
+  /// The longest time that standbys have recently taken to consent, and when that was.
+  Duration consent_latency{};
+  Time consent_time = Time::min();
 };
 
 /// A compare-and-swap of a room's record.

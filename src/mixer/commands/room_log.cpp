@@ -243,11 +243,19 @@ Future<> RoomLog::write_batch(ArenaRecord draft, bool must_write) {
 }
 
 Future<bool> RoomLog::prepare_announcement(const pb::RoomRecord& draft, Duration notice_period) {
-  if (notice_period > kMaxNoticePeriod) {
-    co_await environment_.scheduler.sleep_for(notice_period - kMaxNoticePeriod);
-  }
+  Scheduler& scheduler = environment_.scheduler;
+  const Time announcement_time = scheduler.now() + notice_period - kMaxNoticePeriod;
+  const Time request_time = announcement_time - event_scheduler_.get_consent_allowance();
+  if (request_time > scheduler.now()) co_await scheduler.sleep_for(request_time - scheduler.now());
   if (owner_ == nullptr) co_return false;
-  co_return co_await owner_->get_standbys().request_consent(draft, *stored_record_.get_revision());
+  const Time start_time = scheduler.now();
+  auto consent = owner_->get_standbys().request_consent(draft, *stored_record_.get_revision());
+  const bool has_consent = co_await consent;
+  if (!has_consent) co_return false;
+  event_scheduler_.record_consent(start_time);
+  if (announcement_time > scheduler.now())
+    co_await scheduler.sleep_for(announcement_time - scheduler.now());
+  co_return true;
 }
 
 Future<> RoomLog::choose_unasked_standbys(ArenaRecord& draft, bool is_rewrite) {
@@ -386,7 +394,8 @@ Future<Status> RoomLog::commit_and_announce(ArenaRecord draft) {
       // The last latency counts only in part, because it may have been an election's.
       const bool is_far_ahead =
           *notice_period >
-          1s + std::min(event_scheduler_.get_commit_latency(), kSlowCommitThreshold);
+          1s + std::min(event_scheduler_.get_commit_latency(), kSlowCommitThreshold) +
+              event_scheduler_.get_consent_allowance();
       if (*notice_period < kMinNoticePeriod || (is_far_ahead && remaining_advance_count-- > 0)) {
         event_scheduler_.reschedule_events(draft);
         continue;

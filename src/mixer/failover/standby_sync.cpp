@@ -10,6 +10,7 @@ constexpr Duration kMaxFirstSyncDelay = 30ms;
 constexpr Duration kSyncTimeout = 3s;
 constexpr Duration kConsentTimeout = 60ms;
 constexpr Duration kConsentRetryDelay = 500ms;
+constexpr Duration kConsentFailureMemory = 1s;
 
 pb::ConsentRequest make_consent_request(const pb::RoomState& state, cluster::Revision revision) {
   pb::ConsentRequest request;
@@ -113,8 +114,12 @@ Future<bool> StandbySync::send_consent_request(const pb::MixerEndpoint& endpoint
   const Result<pb::Empty> consent = co_await call_standby(endpoint, request);
   if (consent) co_return true;
   const Time now = context_.environment.scheduler.now();
-  std::erase_if(consent_failures_,
-                [now](const auto& entry) { return entry.second.expiry_time <= now; });
+  std::erase_if(consent_failures_, [now](const auto& entry) {
+    return entry.second.expiry_time + kConsentFailureMemory <= now;
+  });
+  // Two slow standbys would otherwise fail in turns, each time at the cost of a write.
+  for (auto& [failed_id, failure] : consent_failures_)
+    failure.expiry_time = now + kConsentRetryDelay;
   consent_failures_[endpoint_id] = {consent.error().code, now + kConsentRetryDelay};
   co_return false;
 }
