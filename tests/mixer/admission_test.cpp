@@ -530,6 +530,27 @@ TEST_F(ReserveTest, LossOfARackSpendsTheReserveUntilTheRackReturns) {
   expect_reserve(pb::MIXER_LOSS_RACK, kSeatLimit * 2 / 3);
 }
 
+TEST_F(ReserveTest, NewRoomsDoNotGetTheSeatsThatTheRoomsOfALostRackNeed) {
+  start_mixers(9);
+  RoomId room_id = 1;
+  const auto fill_mixers_from = [&](size_t first_index) {
+    for (size_t index = first_index; index < 9; ++index) {
+      while (cluster.create_room(room_id, 2, index)) ++room_id;
+    }
+  };
+  fill_mixers_from(0);
+  cluster.run_for(2s);
+  kill_first_rack();
+  for (Duration elapsed{}; elapsed < 15s; elapsed += 100ms) {
+    fill_mixers_from(3);
+    cluster.run_for(100ms);
+  }
+  uint32_t seat_count = 0;
+  for (size_t index = 3; index < 9; ++index) seat_count += get_reserved_seats(cluster, index);
+  EXPECT_EQ(seat_count, 2 * (room_id - 1));
+  EXPECT_EQ(seat_count, 6 * kSeatLimit);
+}
+
 TEST_F(ReserveTest, RetiredRackNoLongerSpendsTheReserve) {
   start_mixers(9);
   kill_first_rack();

@@ -122,13 +122,29 @@ int CapacityPlanner::sum_peer_free_seats() const {
   return free_seats;
 }
 
+int CapacityPlanner::count_orphaned_seats(size_t thread_index) const {
+  int seat_count = 0;
+  for (auto entry = standby_rooms_.lower_bound({thread_index, 0});
+       entry != standby_rooms_.end() && entry->first.first == thread_index; ++entry) {
+    const pb::MixerEndpoint& primary = entry->second.primary;
+    const auto peer = peers_.get_peers().find(primary.node_id());
+    const bool is_peer = peer != peers_.get_peers().end();
+    // A draining mixer chooses the targets of its rooms by their free seats.
+    if (is_peer && peer->second.status && peer->second.status->is_draining()) continue;
+    if ((is_peer && peer->second.is_lost) || peers_.has_left(primary))
+      seat_count += entry->second.seat_count;
+  }
+  return seat_count;
+}
+
 std::optional<size_t> CapacityPlanner::choose_thread(int seat_count) const {
   if (get_reserved_seats() + seat_count > get_seat_capacity() + std::min(sum_peer_free_seats(), 0))
     return std::nullopt;
   std::optional<size_t> best_index;
   for (size_t index = 0; index < thread_seats_.size(); ++index) {
     if (get_free_seats(index) < seat_count ||
-        (best_index && thread_seats_[index] >= thread_seats_[*best_index]))
+        (best_index && thread_seats_[index] >= thread_seats_[*best_index]) ||
+        get_free_seats(index) - count_orphaned_seats(index) < seat_count)
       continue;
     if (thread_seats_[index] + seat_count > compute_measured_capacity(index)) continue;
     // The last room can pass a quota by less than its size; the seat limit's slack covers that.
@@ -209,6 +225,22 @@ void CapacityPlanner::replace_reservation(Reservation& reservation,
   if (is_rebalancing_[reservation.thread_index] && get_free_seats(reservation.thread_index) >= 0)
     is_rebalancing_[reservation.thread_index] = false;
   reservation = replacement;
+}
+
+void CapacityPlanner::replace_standby_reservation(StandbyReservation& reservation,
+                                                  size_t thread_index, int seat_count,
+                                                  const pb::MixerEndpoint* primary) {
+  const StandbyReservation previous = std::exchange(reservation, {});
+  if (primary != nullptr) {
+    reservation = {thread_index, seat_count, primary->id()};
+    StandbyRooms& rooms = standby_rooms_[{thread_index, primary->id()}];
+    if (rooms.seat_count == 0) rooms.primary = *primary;
+    rooms.seat_count += seat_count;
+  }
+  if (previous.seat_count == 0) return;
+  const auto rooms = standby_rooms_.find({previous.thread_index, previous.primary_id});
+  rooms->second.seat_count -= previous.seat_count;
+  if (rooms->second.seat_count == 0) standby_rooms_.erase(rooms);
 }
 
 }  // namespace cuckoo::mixer

@@ -23,6 +23,13 @@ class CapacityPlanner {
     uint32_t drain_target_id = 0;
   };
 
+  /// What a room would take here if its primary failed. Empty unless this is its first standby.
+  struct StandbyReservation {
+    size_t thread_index = 0;
+    int seat_count = 0;
+    uint32_t primary_id = 0;
+  };
+
   /// A peer's thread that can be a standby.
   struct Candidate {
     const pb::PeerStatus::Thread* thread = nullptr;
@@ -54,6 +61,9 @@ class CapacityPlanner {
   [[nodiscard]] bool needs_urgent_move(size_t thread_index, int seat_count) const;
 
   void replace_reservation(Reservation& reservation, const Reservation& replacement);
+  /// `primary` is null if the room has this mixer in another role, or in none.
+  void replace_standby_reservation(StandbyReservation& reservation, size_t thread_index,
+                                   int seat_count, const pb::MixerEndpoint* primary);
   /// The time that tunnels and browsers take, in seats, is deducted from the mixer's capacity.
   void set_tunnel_seats(int seat_count) { tunnel_seats_ = seat_count; }
   /// `seat_limit` is SeatCostMeter's. It only refuses new rooms, because moves would add work.
@@ -88,6 +98,15 @@ class CapacityPlanner {
   [[nodiscard]] std::vector<Candidate> list_candidates(size_t thread_index) const;
 
  private:
+  /// The rooms of one primary that have the same thread of this mixer as their first standby.
+  struct StandbyRooms {
+    pb::MixerEndpoint primary;
+    int seat_count = 0;
+  };
+
+  /// The seats that the thread is about to take over from primaries that are gone. The failover
+  /// reserve is for the remaining peers, so it no longer has them.
+  [[nodiscard]] int count_orphaned_seats(size_t thread_index) const;
   [[nodiscard]] int compute_thread_capacity(pb::MixerLoss loss) const;
   /// The thread's capacity, in proportion to its measured seat limit.
   [[nodiscard]] int compute_measured_capacity(size_t thread_index) const;
@@ -104,6 +123,8 @@ class CapacityPlanner {
   /// Both by the id of a peer's endpoint.
   std::map<uint32_t, int> first_standby_seats_;
   std::map<uint32_t, int> drain_target_seats_;
+  /// By the index of the thread and the id of the primary.
+  std::map<std::pair<size_t, uint32_t>, StandbyRooms> standby_rooms_;
   UnreportedSeats handed_over_seats_;
   UnreportedSeats new_standby_seats_;
 };

@@ -3,7 +3,14 @@
 namespace cuckoo::mixer {
 
 void SeatReservation::update_reservation(const pb::Placement& placement) {
-  update_reservation(placement.mixers_size() > 1 ? placement.mixers(1).id() : 0);
+  const uint32_t first_standby_id = placement.mixers_size() > 1 ? placement.mixers(1).id() : 0;
+  update_reservation(first_standby_id);
+  const bool is_successor = first_standby_id == room_.get_own_id() && !room_.is_primary() &&
+                            !room_.is_removed() && !room_.get_state().is_closed();
+  context_.planner.replace_standby_reservation(
+      standby_reservation_, room_.get_thread().get_index(),
+      protocol::get_seat_price(room_.get_state().settings()),
+      is_successor ? &placement.mixers(0) : nullptr);
 }
 
 void SeatReservation::update_reservation(uint32_t first_standby_id) {
@@ -33,6 +40,7 @@ void SeatReservation::update_counts() {
 
 void SeatReservation::release_reservation() {
   context_.planner.replace_reservation(reservation_, {});
+  context_.planner.replace_standby_reservation(standby_reservation_, 0, 0, nullptr);
   update_counts();
 }
 

@@ -28,6 +28,7 @@ class SeatReservation {
   MixerContext& context_ = room_.get_context();
   const RoomHandover& handover_;
   CapacityPlanner::Reservation reservation_;
+  CapacityPlanner::StandbyReservation standby_reservation_;
   RoomCounts counts_;
   bool are_seats_deferred_ = false;
 };
