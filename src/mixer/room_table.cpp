@@ -15,6 +15,12 @@ constexpr uint32_t kRecoveryEpochStep = 16;
 /// An outage that expired this mixer's lease may have expired those of the room's mixers too.
 constexpr Duration kMinLeaseAgeForRecovery = 1500ms;
 
+/// The seats' price allows for stalls in a tenth of a mix thread's time. With a fifth, even a
+/// half-empty thread misses the lag limits, but a nearly empty one still catches up at once.
+double compute_usable_seat_share(double stall_share) {
+  return std::lerp(1, 0.25, std::clamp((stall_share - 0.1) / 0.1, 0.0, 1.0));
+}
+
 bool is_superseded_by(const pb::RoomState& own, const pb::RoomState& committed) {
   return committed.sequence() > own.sequence() ||
          (committed.sequence() == own.sequence() &&
@@ -43,9 +49,11 @@ std::string RoomTable::get_refusal_reason() const {
   if (!context_.peers.is_settled()) return "the mixer is starting";
   if (context_.planner.get_seat_capacity() == 0) return "the mixer cannot reach a standby";
   if (has_hung_thread()) return "a mix thread is not running";
-  // Even a half-empty thread then misses the lag limits. A nearly empty one catches up at once.
-  if (std::ranges::any_of(threads_, &ThreadHandle::is_short_of_cpu) &&
-      4 * context_.planner.get_reserved_seats() >= context_.planner.get_seat_capacity())
+  const double stall_share =
+      std::ranges::max_element(threads_, {}, &ThreadHandle::get_stall_share)->get_stall_share();
+  if (stall_share > 0 &&
+      context_.planner.get_reserved_seats() >=
+          compute_usable_seat_share(stall_share) * context_.planner.get_seat_capacity())
     return "the host takes over a tenth of a mix thread's time";
   if (context_.control_load.is_saturated()) return "the mixer's control thread is overloaded";
   return context_.take_writer.get_refusal_reason();

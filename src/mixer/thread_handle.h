@@ -39,7 +39,7 @@ class ThreadHandle {
   /// True if tasks have waited through about a second of exchanges.
   [[nodiscard]] bool is_hung() const { return stalled_exchange_count_ > 100; }
 
-  [[nodiscard]] bool is_short_of_cpu() const { return thread_.is_short_of_cpu(); }
+  [[nodiscard]] double get_stall_share() const { return thread_.get_stall_share(); }
 
   /// The most seats that try_add_seats() accepts.
   [[nodiscard]] int count_free_table_seats() const {

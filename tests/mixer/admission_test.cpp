@@ -630,6 +630,26 @@ TEST_F(TunnelAdmissionTest, AdmittedMembersMoveToTunnels) {
   EXPECT_KNOWN_ISSUE("MISS-6", EXPECT_LE(load.reserved_seats(), load.seat_capacity()));
 }
 
+/// Returns the share of its seats that a mixer admits while its host stalls it once in 200 ms.
+double measure_admitted_share(Duration stall_time) {
+  MixerCluster cluster(0);
+  MixerHost& host = cluster.mixers.emplace_back(cluster, "mixer-0", 4);
+  cluster.run_for(4s);
+  for (RoomId room_id = 1; room_id <= 100; ++room_id) {
+    host.node.process.stall_for(stall_time);
+    cluster.offer_room(room_id, 2, 0);
+    cluster.run_for(200ms);
+  }
+  return get_reserved_seats(cluster, 0) / (4.0 * MixerCluster::kThreadSeatLimit);
+}
+
+TEST(ControlLoadAdmissionTest, StallsOfTheHostCostSeatsGradually) {
+  EXPECT_EQ(measure_admitted_share(10ms), 1);
+  EXPECT_GE(measure_admitted_share(25ms), 0.85);
+  EXPECT_NEAR(measure_admitted_share(32ms), 0.6, 0.1);
+  EXPECT_EQ(measure_admitted_share(100ms), 0.25);
+}
+
 TEST(ControlLoadAdmissionTest, OverloadedControlThreadRefusesOnlyNewRooms) {
   MixerCluster cluster;
   ASSERT_TRUE(cluster.create_room(1, 2));

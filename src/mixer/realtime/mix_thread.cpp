@@ -155,7 +155,7 @@ Time MixThread::poll(Time now) {
   last_poll_ = now;
   const Time next_poll_time = run_due_work(now);
   context_.overload.record_poll(now, next_poll_time);
-  is_short_of_cpu_.store(context_.overload.is_short_of_cpu(), std::memory_order_relaxed);
+  stall_share_.store(context_.overload.get_stall_share(), std::memory_order_relaxed);
   return next_poll_time;
 }
 

@@ -39,9 +39,9 @@ class MixThread final : public MixLoop {
     return completed_task_count_.load(std::memory_order_acquire);
   }
 
-  /// As OverloadDetector::is_short_of_cpu().
-  [[nodiscard]] bool is_short_of_cpu() const {
-    return is_short_of_cpu_.load(std::memory_order_relaxed);
+  /// As OverloadDetector::get_stall_share().
+  [[nodiscard]] double get_stall_share() const {
+    return stall_share_.load(std::memory_order_relaxed);
   }
 
   void add_room(MixRoom& room);
@@ -65,7 +65,7 @@ class MixThread final : public MixLoop {
   SpscQueue<Task*> tasks_;
   SpscQueue<ReceiptRange> saved_receipts_;
   std::atomic<size_t> completed_task_count_ = 0;
-  std::atomic<bool> is_short_of_cpu_ = false;
+  std::atomic<double> stall_share_ = 0;
 
   RoomSchedule schedule_;
   DatagramRouter router_;

@@ -13,6 +13,7 @@ constexpr int kToleratedStallDivisor = 10;
 /// One long stall says little about the CPU time that the thread will get.
 constexpr Duration kMaxCountedStall = 30ms;
 constexpr Duration kMaxExcessStallTime = 2 * kMaxCountedStall;
+constexpr Duration kStallSharePeriod = 2s;
 
 }  // namespace
 
@@ -25,8 +26,10 @@ void OverloadDetector::record_work(Time now, Time deadline) {
 }
 
 void OverloadDetector::record_poll(Time now, Time next_poll_time) {
-  const Duration tolerated_time =
-      (now - std::exchange(last_poll_time_, now)) / kToleratedStallDivisor;
+  const Duration interval = now - std::exchange(last_poll_time_, now);
+  const Duration tolerated_time = interval / kToleratedStallDivisor;
+  stall_share_ += (to_seconds(get_stall(now)) - stall_share_ * to_seconds(interval)) /
+                  to_seconds(std::max(kStallSharePeriod, 4 * interval));
   excess_stall_time_ =
       std::clamp(excess_stall_time_ + std::min(get_stall(now), kMaxCountedStall) - tolerated_time,
                  Duration(), 4 * kMaxExcessStallTime);

@@ -33,6 +33,8 @@ class OverloadDetector {
 
   /// True while stalls keep taking over a tenth of the thread's time, as on an oversold host.
   [[nodiscard]] bool is_short_of_cpu() const;
+  /// The part of the last seconds that those stalls have taken, or 0 unless is_short_of_cpu().
+  [[nodiscard]] double get_stall_share() const { return is_short_of_cpu() ? stall_share_ : 0; }
   /// True if the thread has long been behind. Each room then mixes only its newest due tick.
   [[nodiscard]] bool is_overloaded() const;
   /// True during an overload, and for as long afterwards, up to kMaxStall.
@@ -55,6 +57,7 @@ class OverloadDetector {
   Time planned_poll_time_ = Time::max();
   /// The recent stalls beyond the tolerated share of the time.
   Duration excess_stall_time_{};
+  double stall_share_ = 0;
   bool is_behind_ = false;
   Duration behind_time_{};
   /// Rises during an overload, and decays otherwise.
