@@ -263,9 +263,9 @@ class MixerNode final : public Mixer {
 
   Future<Result<pb::RoomEvent>> apply_command(pb::RoomCommandRequest request) {
     const Time start = environment_.scheduler.now();
-    auto reply = context_.seal_queue.track_command(call_room<pb::RoomEvent>(
-        request.room_id(),
-        [&](RoomController& room) { return room.get_command_handler().apply_command(request); }));
+    auto reply = call_room<pb::RoomEvent>(request.room_id(), [&](RoomController& room) {
+      return room.get_command_handler().apply_command(request);
+    });
     Result<pb::RoomEvent> outcome = co_await reply;
     statistics_.count_command(outcome, environment_.scheduler.now() - start);
     co_return outcome;

@@ -5,10 +5,9 @@
 #include "cluster/relay.h"
 #include "cluster/shared_lease.h"
 #include "mixer/admission/control_load.h"
-#include "mixer/admission/seal_queue.h"
 #include "mixer/admission/standby_selector.h"
+#include "mixer/commands/background_writes.h"
 #include "mixer/commands/record_commit.h"
-#include "mixer/commands/write_pacer.h"
 #include "mixer/failover/quiet_rooms.h"
 #include "mixer/mixer.h"
 #include "store/client/take_writer.h"
@@ -37,6 +36,26 @@ struct RoomCounts {
   int connected_count = 0;
 };
 
+/// Returns the number of registered mixers, which it counts again only after a change.
+class MixerCounter {
+ public:
+  explicit MixerCounter(const cluster::NodeDirectory& directory) : directory_(directory) {}
+
+  size_t operator()() {
+    if (std::exchange(version_, directory_.get_version()) != directory_.get_version()) {
+      mixer_count_ = std::ranges::count_if(directory_.get_nodes(), [](const auto& entry) {
+        return entry.second.role() == pb::NODE_ROLE_MIXER;
+      });
+    }
+    return mixer_count_;
+  }
+
+ private:
+  const cluster::NodeDirectory& directory_;
+  uint64_t version_ = 0;
+  size_t mixer_count_ = 0;
+};
+
 /// What the rooms of one mixer share on the control thread.
 struct MixerContext {
   Environment environment;
@@ -57,8 +76,8 @@ struct MixerContext {
   WritePacer write_pacer{environment.scheduler, options.threads.size()};
   cluster::RelayTransport relay{environment, directory};
   cluster::SharedLease closed_room_lease{environment};
-  ControlLoad control_load{environment.scheduler, options.read_cpu_time};
-  SealQueue seal_queue{environment.scheduler};
+  ControlLoad control_load{environment.scheduler, write_pacer, options.read_cpu_time};
+  BackgroundWrites background_writes{environment.scheduler, write_pacer, MixerCounter(directory)};
   QuietRooms quiet_rooms{*this};
 };
 

@@ -31,7 +31,7 @@ class RoomHandle {
 
   [[nodiscard]] ThreadHandle& get_thread() const { return thread_; }
   /// Only tasks of its thread may use the room's state.
-  [[nodiscard]] std::shared_ptr<const MixRoom> get_room() const { return room_; }
+  [[nodiscard]] std::shared_ptr<MixRoom> get_room() const { return room_; }
 
  private:
   /// The last handshake accepted for a seat.

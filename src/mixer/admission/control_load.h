@@ -1,8 +1,9 @@
 #pragma once
 
+#include <bitset>
 #include <functional>
 
-#include "base/scheduler.h"
+#include "mixer/commands/write_pacer.h"
 
 namespace cuckoo::mixer {
 
@@ -11,19 +12,26 @@ namespace cuckoo::mixer {
 class ControlLoad {
  public:
   /// `read_cpu_time` returns that of the calling thread. If it is empty, the load is always 0.
-  ControlLoad(Scheduler& scheduler, std::function<Duration()> read_cpu_time);
+  ControlLoad(Scheduler& scheduler, const WritePacer& pacer,
+              std::function<Duration()> read_cpu_time);
 
-  /// True if the thread uses most of a core, or cannot get the part of one that it needs.
+  /// True if the thread has used most of a core, or has been behind with its work, throughout about
+  /// the last second. A thread that its host stalls catches up in between.
   [[nodiscard]] bool is_saturated() const;
   /// Both are averages over about a second.
   [[nodiscard]] double get_core_share() const { return core_share_; }
   [[nodiscard]] Duration get_timer_delay() const { return timer_delay_; }
 
  private:
-  Detached sample_load(Scheduler& scheduler, std::function<Duration()> read_cpu_time);
+  static constexpr int kSampleCount = 10;
+
+  Detached sample_load(Scheduler& scheduler, const WritePacer& pacer,
+                       std::function<Duration()> read_cpu_time);
 
   double core_share_ = 0;
   Duration timer_delay_{};
+  /// For each of the last samples, whether the thread had no time to spare.
+  std::bitset<kSampleCount> busy_samples_;
 };
 
 }  // namespace cuckoo::mixer

@@ -30,7 +30,8 @@ class ControlLoadTest : public testing::Test, public Scheduler {
   Time due_time_;
   Duration cpu_time_{};
   std::function<void()> callback_;
-  ControlLoad load_{*this, [this] { return cpu_time_; }};
+  WritePacer pacer_{*this, 1};
+  ControlLoad load_{*this, pacer_, [this] { return cpu_time_; }};
 };
 
 TEST_F(ControlLoadTest, IsSaturatedByMostOfACoreAndRecoversWithinASecond) {
@@ -47,6 +48,14 @@ TEST_F(ControlLoadTest, IsSaturatedByDelaysOnlyWhileItHasWork) {
   EXPECT_FALSE(is_saturated());
   run_timers(10, 0.3, 100ms);
   EXPECT_TRUE(is_saturated());
+}
+
+TEST_F(ControlLoadTest, StallsOfTheHostAreNoSaturationIfTheThreadCatchesUp) {
+  for (int count = 0; count < 20; ++count) {
+    run_timers(3, 0.6, 150ms);
+    ASSERT_FALSE(is_saturated());
+    run_timers(2, 0.12, 2ms);
+  }
 }
 
 TEST_F(ControlLoadTest, OnePauseIsNoSaturation) {

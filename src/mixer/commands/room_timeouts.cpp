@@ -117,19 +117,37 @@ void RoomTimeouts::observe_stopped_take(const pb::RoomState& state, const pb::Ta
   }
 }
 
-bool RoomTimeouts::is_quiet(const pb::RoomRecord& record, const Observation& period) const {
-  const auto is_stopped = [](const pb::TakeDescription& take) { return take.stop_sequence() != 0; };
-  if (record.state().is_closed() || std::ranges::any_of(record.open_takes(), is_stopped))
+bool RoomTimeouts::needs_observation(const pb::TakeDescription& take, bool is_primary) const {
+  if (take.stop_sequence() == 0 || take.is_sealing()) return false;
+  const auto stopped = stopped_takes_.find(take.number());
+  if (stopped == stopped_takes_.end()) return true;
+  if (!is_primary && std::ranges::none_of(seat_timers_, &SeatTimer::is_connected)) return false;
+  return std::ranges::any_of(stopped->second.tails, [](const auto& entry) {
+    return entry.second.is_awaited && !entry.second.saved_tick;
+  });
+}
+
+bool RoomTimeouts::is_quiet(const pb::RoomRecord& record, const Observation& period,
+                            bool is_seal_queued) const {
+  if (std::ranges::any_of(record.open_takes(), [&](const pb::TakeDescription& take) {
+        return needs_observation(take, period.is_primary);
+      }))
     return false;
   if (!period.is_primary) return true;
   RoomTimeouts later = *this;
   later.skip_observations(period.elapsed);
   return may_time_out() &&
-         later.list_due_events(record, get_tick_at(period.room_time + period.elapsed)).empty();
+         std::ranges::all_of(
+             later.list_due_events(record, get_tick_at(period.room_time + period.elapsed)),
+             [=](const pb::RoomEvent& event) { return is_seal_queued && is_seal_event(event); });
 }
 
 void RoomTimeouts::skip_observations(Duration elapsed) {
   store_writable_time_ += elapsed;
+  for (auto& [number, stopped] : stopped_takes_) {
+    stopped.writable_time += elapsed;
+    for (auto& [member_id, tail] : stopped.tails) tail.grace_time += elapsed;
+  }
   for (SeatTimer& timer : seat_timers_) {
     if (!timer.is_connected) timer.silence += elapsed;
   }

@@ -9,6 +9,10 @@
 
 namespace cuckoo::mixer {
 
+inline bool is_seal_event(const pb::RoomEvent& event) {
+  return event.command().kind() == pb::COMMAND_SEAL_TAKE;
+}
+
 /// Decides the events that a room's primary issues without a command: end the song, free the seats
 /// of silent members, seal takes, and close the empty room. Standbys run it too, so its timers
 /// survive a failover. They advance only in record_observation(), so not while the mixer is paused.
@@ -36,8 +40,9 @@ class RoomTimeouts {
   }
 
   /// True if no event falls due during `period`, which begins at its `room_time`, provided that no
-  /// member connects or disconnects.
-  [[nodiscard]] bool is_quiet(const pb::RoomRecord& record, const Observation& period) const;
+  /// member connects or disconnects. With `is_seal_queued`, the seal of a take is no such event.
+  [[nodiscard]] bool is_quiet(const pb::RoomRecord& record, const Observation& period,
+                              bool is_seal_queued = false) const;
   /// Stands for the observations of a quiet room whose stores were writable.
   void skip_observations(Duration elapsed);
 
@@ -84,6 +89,8 @@ class RoomTimeouts {
 
   void observe_stopped_take(const pb::RoomState& state, const pb::TakeDescription& take,
                             const RoomSnapshot& snapshot, const Observation& observation);
+  /// True if an observation could find that a participant of `take` has saved more frames.
+  [[nodiscard]] bool needs_observation(const pb::TakeDescription& take, bool is_primary) const;
   [[nodiscard]] bool is_seal_due(const pb::TakeDescription& take, Tick current_tick) const;
   [[nodiscard]] std::optional<pb::RoomEvent> get_due_stop(const pb::RoomRecord& record,
                                                           Tick current_tick) const;

@@ -17,14 +17,33 @@ class WritePacer {
 
   /// Rooms that have a take in progress go first.
   Future<> wait_for_turn(bool is_singing) {
-    co_await permits_.acquire_permit({}, is_singing ? 0 : 1);
-    scheduler_.schedule_after(0s, [this] { permits_.release_permit(); });
-    co_return Unit();
+    if (!permits_.has_waiter_up_to(kCommandRank)) backlog_start_time_ = scheduler_.now();
+    return acquire_turn(is_singing ? kSongRank : kCommandRank, {});
+  }
+
+  /// Resolves once no write waits for its turn, or after `timeout`.
+  Future<> wait_for_spare_turn(Duration timeout) { return acquire_turn(kSpareRank, timeout); }
+
+  /// How long writes have been waiting for their turns without a pause.
+  [[nodiscard]] Duration get_backlog_duration() const {
+    return permits_.has_waiter_up_to(kCommandRank) ? scheduler_.now() - backlog_start_time_
+                                                   : Duration();
   }
 
  private:
+  static constexpr int kSongRank = 0;
+  static constexpr int kCommandRank = 1;
+  static constexpr int kSpareRank = 2;
+
+  Future<> acquire_turn(int rank, std::optional<Duration> timeout) {
+    const bool has_permit = co_await permits_.acquire_permit(timeout, rank);
+    if (has_permit) scheduler_.schedule_after(0s, [this] { permits_.release_permit(); });
+    co_return Unit();
+  }
+
   Scheduler& scheduler_;
   Semaphore permits_;
+  Time backlog_start_time_;
 };
 
 }  // namespace cuckoo::mixer

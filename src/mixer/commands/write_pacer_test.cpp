@@ -31,5 +31,21 @@ TEST(WritePacerTest, BurstYieldsToOtherWorkAndSingingRoomsGoFirst) {
   EXPECT_EQ(run_burst(1), "ww-Swwwwwwww");
 }
 
+TEST(WritePacerTest, BacklogLastsUntilNoWriteWaits) {
+  simulator::Simulation simulation;
+  simulator::Process& process = simulation.world.create_process("mixer");
+  WritePacer pacer(process, 1);
+  Duration longest_backlog{};
+  for (int index = 0; index < 10; ++index) {
+    pacer.wait_for_turn(false).then(
+        [&](Unit) { longest_backlog = std::max(longest_backlog, pacer.get_backlog_duration()); });
+  }
+  process.stall_for(200ms);
+  simulation.world.run_for(1s);
+  EXPECT_GE(longest_backlog, 190ms);
+  EXPECT_EQ(pacer.get_backlog_duration(), 0s);
+  process.kill();
+}
+
 }  // namespace
 }  // namespace cuckoo::mixer

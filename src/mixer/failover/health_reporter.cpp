@@ -34,7 +34,9 @@ bool HealthReporter::is_etcd_reachable() const {
 Future<RoomSnapshot> HealthReporter::report_health() {
   const protocol::Health as_primary = get_primary_health();
   const protocol::Health as_standby = get_standby_health();
-  has_reported_full_health_ = as_primary == protocol::Health() && as_standby == protocol::Health();
+  has_reported_full_health_ =
+      as_primary == protocol::Health() &&
+      as_standby == protocol::Health{.refuses_rooms = as_standby.refuses_rooms};
   return room_.get_handle().take_snapshot(as_primary, as_standby);
 }
 

@@ -20,7 +20,9 @@ class HealthReporter {
 
   [[nodiscard]] protocol::Health get_primary_health() const;
   [[nodiscard]] protocol::Health get_standby_health() const;
-  /// True if the mix thread has the full health, and rounds without a fault would not change it.
+  StallRecord& get_stall_record() { return health_.get_stall_record(); }
+  /// True if, apart from the effect of a stall, the mix thread has the full health, and rounds
+  /// without a fault would not change it.
   [[nodiscard]] bool is_stable() const { return health_.is_stable() && has_reported_full_health_; }
 
  private:

@@ -1,6 +1,5 @@
 #include "mixer/failover/quiet_rooms.h"
 
-#include "mixer/failover/room_health.h"
 #include "mixer/mixer_context.h"
 #include "mixer/thread_handle.h"
 
@@ -31,12 +30,20 @@ bool QuietState::matches_snapshot(const RoomSnapshot& snapshot) const {
 }
 
 Future<QuietRooms::Round> QuietRooms::skip_rounds(ThreadHandle& thread,
-                                                  std::shared_ptr<const MixRoom> room,
-                                                  QuietState state, Time due_time,
+                                                  std::shared_ptr<MixRoom> room, QuietState state,
+                                                  StallRecord stalls, Time due_time,
                                                   Duration max_skipped_time) {
   std::vector<Entry>& entries = get_batch(thread, due_time);
-  entries.push_back({room->get_id(), std::move(room), state, max_skipped_time});
+  entries.push_back({room->get_id(), std::move(room), state, stalls, max_skipped_time});
   return entries.back().promise.get_future();
+}
+
+Semaphore& QuietRooms::get_round_permits(const ThreadHandle& thread) {
+  // A snapshot takes one exchange of 10 ms, so this allows 1,600 rooms all their rounds.
+  constexpr size_t kMaxConcurrentRounds = 64;
+  return round_permits_
+      .try_emplace(thread.get_index(), context_.environment.scheduler, kMaxConcurrentRounds)
+      .first->second;
 }
 
 std::vector<QuietRooms::Entry>& QuietRooms::get_batch(ThreadHandle& thread, Time due_time) {
@@ -51,8 +58,7 @@ Detached QuietRooms::check_batch(ThreadHandle& thread, Time due_time) {
   std::vector<Entry> entries = std::move(batches_.extract({due_time, thread.get_index()}).mapped());
   const Duration lateness = scheduler.now() - due_time;
   const Time next_due_time = get_next_round_time(scheduler.now());
-  const bool is_healthy = lateness <= RoomHealth::kStallThreshold && !context_.is_draining &&
-                          !context_.directory.is_renewal_overdue() &&
+  const bool is_healthy = !context_.is_draining && !context_.directory.is_renewal_overdue() &&
                           context_.planner.has_reserve(thread.get_index(), 1);
   const bool must_review_placements = may_placements_change(thread.get_index());
   store::GroupSet writable_groups;
@@ -68,9 +74,15 @@ Detached QuietRooms::check_batch(ThreadHandle& thread, Time due_time) {
   start_rounds(entries, lateness);
   if (entries.empty()) co_return;
 
-  Future<> check = thread.post_task([rooms = std::span(entries)](MixThread&, Time now) {
-    for (Entry& entry : rooms)
+  Future<> check = thread.post_task([rooms = std::span(entries), lateness](MixThread&, Time now) {
+    for (Entry& entry : rooms) {
       entry.is_quiet = entry.state.matches_snapshot(entry.room->take_snapshot(now));
+      if (!entry.is_quiet) continue;
+      const bool had_stall = entry.stalls.has_recent_stall();
+      entry.stalls.record_round(kMaintenanceInterval, lateness);
+      if (entry.stalls.has_recent_stall() != had_stall)
+        entry.room->set_health(now, {}, {.refuses_rooms = !had_stall});
+    }
   });
   co_await check;
   start_rounds(entries, lateness);
@@ -91,7 +103,7 @@ bool QuietRooms::may_placements_change(size_t thread_index) {
 
 void QuietRooms::start_rounds(std::vector<Entry>& entries, Duration lateness) {
   std::erase_if(entries, [lateness](const Entry& entry) {
-    if (!entry.is_quiet) entry.promise.resolve({lateness, entry.skipped_time});
+    if (!entry.is_quiet) entry.promise.resolve({lateness, entry.skipped_time, entry.stalls});
     return !entry.is_quiet;
   });
 }

@@ -3,7 +3,8 @@
 #include <bitset>
 #include <map>
 
-#include "base/future.h"
+#include "base/semaphore.h"
+#include "mixer/failover/stall_record.h"
 #include "mixer/realtime/room_view.h"
 
 namespace cuckoo::mixer {
@@ -38,7 +39,8 @@ struct QuietState {
 std::bitset<kMaxSeats> get_connected_seats(const RoomSnapshot& snapshot);
 
 /// Lets rooms skip maintenance rounds while nothing happens to them. At the time of a skipped
-/// round, one task checks all such rooms of a mix thread, without visiting their controllers.
+/// round, one task checks all such rooms of a mix thread, without visiting their controllers. It
+/// also advertises a stall of the control thread for them, so that lateness creates no work.
 class QuietRooms {
  public:
   /// A round that is to run now.
@@ -46,20 +48,27 @@ class QuietRooms {
     Duration lateness{};
     /// The planned time of the rounds that were skipped before it.
     Duration skipped_time{};
+    /// As of the last round before it.
+    StallRecord stalls;
   };
 
   explicit QuietRooms(const MixerContext& context) : context_(context) {}
 
   /// Skips the rounds from `due_time` on, for at most `max_skipped_time`. Resolves at the first one
-  /// that finds the room out of `state`, or the mixer short of etcd, stores, CPU time or seats.
-  Future<Round> skip_rounds(ThreadHandle& thread, std::shared_ptr<const MixRoom> room,
-                            QuietState state, Time due_time, Duration max_skipped_time);
+  /// that finds the room out of `state`, or the mixer short of etcd, stores or seats.
+  Future<Round> skip_rounds(ThreadHandle& thread, std::shared_ptr<MixRoom> room, QuietState state,
+                            StallRecord stalls, Time due_time, Duration max_skipped_time);
+
+  /// A round holds a permit while it waits for its thread's snapshot. However many rooms are due,
+  /// rounds then take only a part of each iteration of the event loop, and commands get the rest.
+  Semaphore& get_round_permits(const ThreadHandle& thread);
 
  private:
   struct Entry {
     RoomId room_id = 0;
-    std::shared_ptr<const MixRoom> room;
+    std::shared_ptr<MixRoom> room;
     QuietState state;
+    StallRecord stalls;
     Duration max_skipped_time{};
     Duration skipped_time{};
     Promise<Round> promise;
@@ -78,6 +87,8 @@ class QuietRooms {
   Time directory_change_time_ = Time::min();
   /// By the time of their next check and the index of their thread.
   std::map<std::pair<Time, size_t>, std::vector<Entry>> batches_;
+  /// By the index of their thread.
+  std::map<size_t, Semaphore> round_permits_;
 };
 
 }  // namespace cuckoo::mixer

@@ -11,7 +11,6 @@ constexpr Duration kEtcdRecoveryReportDelay = 500ms;
 constexpr Duration kStoreRecoveryReportDelay = 3s;
 /// Less than that by more than the interval of a standby's probes.
 constexpr Duration kStoreRecoveryReportDelayWithoutEtcd = 2250ms;
-constexpr Duration kStallRecoveryTime = 1s;
 constexpr Duration kLossReportDelayAfterStall = 5s;
 
 protocol::Health make_health(bool has_etcd, bool has_stores) {
@@ -32,9 +31,7 @@ void RoomHealth::record_observation(const Observation& observation) {
   etcd_.record_observation(observation.is_etcd_reachable, observation.interval);
   stores_.record_observation(observation.is_store_writable, observation.interval);
   is_renewal_overdue_ = observation.is_renewal_overdue;
-  time_since_stall_ = observation.lateness > kStallThreshold
-                          ? Duration()
-                          : time_since_stall_ + observation.interval;
+  stalls_.record_round(observation.interval, observation.lateness);
 }
 
 bool RoomHealth::is_stable() const {
@@ -42,13 +39,11 @@ bool RoomHealth::is_stable() const {
     return dependency.reachable_time > kStoreRecoveryReportDelay &&
            dependency.outage_duration == Duration();
   };
-  return is_stable(etcd_) && is_stable(stores_) && time_since_stall_ >= kStallRecoveryTime &&
-         !is_renewal_overdue_;
+  return is_stable(etcd_) && is_stable(stores_) && !is_renewal_overdue_;
 }
 
 protocol::Health RoomHealth::get_primary_health(bool has_pending_write) const {
-  const Duration min_delay =
-      time_since_stall_ < kStallRecoveryTime ? kLossReportDelayAfterStall : Duration();
+  const Duration min_delay = stalls_.has_recent_stall() ? kLossReportDelayAfterStall : Duration();
   const bool has_etcd = etcd_.unreachable_time <=
                         std::max(min_delay, has_pending_write ? Duration() : kEtcdLossReportDelay);
   const bool has_stores = stores_.unreachable_time <= std::max(min_delay, kStoreLossReportDelay);
@@ -60,7 +55,7 @@ protocol::Health RoomHealth::get_primary_health(bool has_pending_write) const {
 }
 
 protocol::Health RoomHealth::get_standby_health(bool has_waiting_command) const {
-  if (time_since_stall_ < kStallRecoveryTime) return {.refuses_rooms = true};
+  if (stalls_.has_recent_stall()) return {.refuses_rooms = true};
   // The primary may have missed a short outage, and would then look healthier even without etcd.
   const Duration store_delay =
       !has_waiting_command && stores_.outage_duration > kStoreLossReportDelay / 2

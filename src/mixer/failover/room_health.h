@@ -1,6 +1,6 @@
 #pragma once
 
-#include "base/time.h"
+#include "mixer/failover/stall_record.h"
 #include "protocol/health.h"
 
 namespace cuckoo::mixer {
@@ -10,10 +10,6 @@ namespace cuckoo::mixer {
 /// that hits both then moves no room.
 class RoomHealth {
  public:
-  /// The calls of a control thread that is short of CPU time out, whatever the state of their
-  /// servers.
-  static constexpr Duration kStallThreshold = 100ms;
-
   struct Observation {
     /// The planned time since the previous observation, and how much later this one is.
     Duration interval{};
@@ -25,8 +21,10 @@ class RoomHealth {
   };
 
   void record_observation(const Observation& observation);
-  /// True if the health is full, and further observations without a fault would change nothing.
+  /// True if further observations without a fault would change nothing but the stall record.
   [[nodiscard]] bool is_stable() const;
+  /// QuietRooms keeps the record while the room skips its rounds.
+  StallRecord& get_stall_record() { return stalls_; }
 
   /// With `has_pending_write`, the loss of etcd is reported at once, because a command is waiting.
   [[nodiscard]] protocol::Health get_primary_health(bool has_pending_write = false) const;
@@ -49,7 +47,7 @@ class RoomHealth {
 
   Dependency etcd_;
   Dependency stores_;
-  Duration time_since_stall_ = 1h;
+  StallRecord stalls_;
   bool is_renewal_overdue_ = false;
 };
 

@@ -22,8 +22,19 @@ void RecordDeleter::monitor_record() {
 
 void RecordDeleter::delete_record_when_due() {
   closed_time_ += kMaintenanceInterval;
-  if (room_.get_log().is_idle() && (closed_time_ >= kCloseLinger || !room_.has_connected_member()))
-    delete_room();
+  if (!room_.get_log().is_idle() || (closed_time_ < kCloseLinger && room_.has_connected_member()) ||
+      std::exchange(is_deletion_queued_, true))
+    return;
+  context_.background_writes.run_write(
+      BackgroundWrites::Kind::kRoomDeletion,
+      [this, weak_room = room_.weak_from_this(), sequence = room_.get_state().sequence()] {
+        const auto room = weak_room.lock();
+        if (!room) return make_ready_future(false);
+        is_deletion_queued_ = false;
+        // After another event, such as a removal, the room can have capture windows to save.
+        const bool is_unchanged = room_.get_state().sequence() == sequence;
+        return is_unchanged && !room_.is_removed() ? delete_room() : make_ready_future(false);
+      });
 }
 
 Detached RecordDeleter::check_record_deletion() {
@@ -33,12 +44,13 @@ Detached RecordDeleter::check_record_deletion() {
   if (!room_.is_removed() && entry && entry->revision == 0) room_.get_log().reclaim_record();
 }
 
-Detached RecordDeleter::delete_room() {
+Future<bool> RecordDeleter::delete_room() {
   const auto self = room_.shared_from_this();
   const Status status = co_await room_.get_log().delete_record(context_.closed_room_lease);
-  if (!status) co_return;
+  if (!status) co_return false;
   replicator_.sync_deletion();
   room_.remove_room();
+  co_return true;
 }
 
 }  // namespace cuckoo::mixer

@@ -79,15 +79,20 @@ Future<> RoomController::refresh_snapshot() {
 Detached RoomController::run_maintenance() {
   const auto self = shared_from_this();
   Scheduler& scheduler = get_context().environment.scheduler;
+  Semaphore& permits = get_context().quiet_rooms.get_round_permits(get_thread());
   for (Time due_time = align_wakeup(scheduler.now() + kMaintenanceInterval, kMaintenanceStep);;) {
     const QuietRooms::Round round = co_await wait_for_round(due_time);
     if (is_removed()) co_return;
+    co_await permits.acquire_permit();
+    if (is_removed()) co_return permits.release_permit();
     timeouts_.skip_observations(round.skipped_time);
+    if (round.skipped_time > Duration()) health_reporter_.get_stall_record() = round.stalls;
     const RoomHealth::Observation observation =
         health_reporter_.observe_dependencies(round.lateness);
     due_time = get_next_round_time(scheduler.now());
     const bool had_connected_member = has_connected_member();
     co_await refresh_snapshot();
+    permits.release_permit();
     if (is_removed()) co_return;
     timeouts_.record_observation(
         get_record(), get_snapshot(),
@@ -116,14 +121,16 @@ Future<QuietRooms::Round> RoomController::wait_for_round(Time due_time) {
   if (state.matches_snapshot(get_snapshot()) && may_skip_rounds()) {
     const auto is_quiet = [this](Duration skipped_time) {
       return timeouts_.is_quiet(
-          get_record(), {skipped_time + kMaintenanceInterval, is_primary(), true, get_room_time()});
+          get_record(), {skipped_time + kMaintenanceInterval, is_primary(), true, get_room_time()},
+          timeout_proposer_.is_seal_queued());
     };
     const Duration active_time =
         is_primary() ? kMaxActivePrimarySkipTime : kMaxActiveStandbySkipTime;
-    const bool is_idle = state.connected_seats.none() && is_quiet(kMaxIdleSkipTime);
+    const bool is_idle = state.connected_seats.none() && !(is_primary() && has_background_work()) &&
+                         is_quiet(kMaxIdleSkipTime);
     if (is_idle || is_quiet(active_time)) {
       return get_context().quiet_rooms.skip_rounds(get_thread(), get_handle().get_room(), state,
-                                                   due_time,
+                                                   health_reporter_.get_stall_record(), due_time,
                                                    is_idle ? kMaxIdleSkipTime : active_time);
     }
   }
@@ -134,11 +141,20 @@ Future<QuietRooms::Round> RoomController::wait_for_round(Time due_time) {
   return round.get_future();
 }
 
+bool RoomController::has_background_work() const {
+  const auto& takes = get_record().open_takes();
+  return get_state().is_closed() || (!takes.empty() && takes[0].stop_sequence() != 0);
+}
+
 bool RoomController::may_skip_rounds() const {
   if (is_removed() || handover_.is_draining() || !get_log().is_idle() ||
       !health_reporter_.is_stable() || isolation_fence_.is_fenced())
     return false;
   if (!is_primary()) return true;
+  if (!sealer_.are_seals_running() ||
+      (get_state().is_closed() && get_record().open_takes().empty() &&
+       !deleter_.is_deletion_queued()))
+    return false;
   // FormerClockGuard reads the snapshot.
   const auto may_be_singing = [this](const pb::RoomRecord::FormerClockRun& run) {
     return get_tick_at(get_room_time()) < run.end_tick();

@@ -49,6 +49,8 @@ class RoomController final : public HostedRoom {
 
   Detached run_maintenance();
   Future<QuietRooms::Round> wait_for_round(Time due_time);
+  /// True if the room is closed or has a stopped take, so that a failed write may need a retry.
+  [[nodiscard]] bool has_background_work() const;
   /// True if rounds would only advance `timeouts_`, unless QuietRooms detects a change.
   [[nodiscard]] bool may_skip_rounds() const;
   void maintain_as_primary();

@@ -18,6 +18,21 @@ Detached seal_lost_take(MixerContext& context, pb::TakeDescription take) {
   }
 }
 
+Future<bool> finish_take(std::weak_ptr<HostedRoom> room, uint32_t number) {
+  if (room.expired()) co_return false;
+  Proposal proposal = [number](const pb::RoomRecord& record) -> Result<pb::RoomEvent> {
+    if (find_open_take(record, number) == nullptr)
+      return Error{ErrorCode::kConflict, "the take is already finished"};
+    pb::RoomEvent event = make_mixer_event(pb::COMMAND_FINISH_TAKE);
+    event.mutable_command()->set_take_number(number);
+    return event;
+  };
+  // The log owns the promise that this coroutine waits on, so owning the room would form a cycle.
+  auto outcome = room.lock()->get_log().propose_event(std::move(proposal));
+  const Result<pb::RoomEvent> event = co_await outcome;
+  co_return static_cast<bool>(event);
+}
+
 }  // namespace
 
 void TakeSealer::start_seals() {
@@ -29,30 +44,28 @@ void TakeSealer::start_seals() {
 
 Detached TakeSealer::seal_take(pb::TakeDescription take) {
   const std::weak_ptr<HostedRoom> room = room_.weak_from_this();
-  auto seal = context_.seal_queue.run_seal([room, &take, &writer = context_.take_writer] {
-    const auto self = room.lock();
-    return self && self->is_primary() ? writer.seal_take(take)
-                                      : make_ready_future(Status(make_not_primary_error()));
-  });
-  const Status status = co_await seal;
+  const Status status = co_await context_.take_writer.seal_take(take);
   if (room.expired()) co_return;
   if (status) {
-    Proposal proposal = [number =
-                             take.number()](const pb::RoomRecord& record) -> Result<pb::RoomEvent> {
-      if (find_open_take(record, number) == nullptr)
-        return Error{ErrorCode::kConflict, "the take is already finished"};
-      pb::RoomEvent event = make_mixer_event(pb::COMMAND_FINISH_TAKE);
-      event.mutable_command()->set_take_number(number);
-      return event;
-    };
     // If this fails, the take stays open and is sealed again, which changes nothing.
-    [[maybe_unused]] const auto event = co_await room_.get_log().propose_event(std::move(proposal));
+    Future<> finish = context_.background_writes.run_write(
+        BackgroundWrites::Kind::kTakeFinish, std::bind_front(finish_take, room, take.number()));
+    co_await finish;
   } else {
     log_warning("sealing take {} failed and will be retried: {}",
                 format_take_id({take.room_id(), take.number()}), status.error().message);
+    ++failed_seal_count_;
     co_await context_.environment.scheduler.sleep_for(1s);
+    if (!room.expired()) --failed_seal_count_;
   }
   if (!room.expired()) sealing_take_numbers_.erase(take.number());
+}
+
+bool TakeSealer::are_seals_running() const {
+  return failed_seal_count_ == 0 &&
+         std::ranges::all_of(room_.get_record().open_takes(), [this](const auto& take) {
+           return !take.is_sealing() || sealing_take_numbers_.contains(take.number());
+         });
 }
 
 // Only the mixers still have the takes' timelines, participants and capture windows, without which

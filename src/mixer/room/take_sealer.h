@@ -18,6 +18,8 @@ class TakeSealer {
   void start_seals();
   /// The room's record is gone from etcd. The seals continue after the room's removal.
   void seal_lost_takes();
+  /// False if start_seals() has a seal to start or to retry.
+  [[nodiscard]] bool are_seals_running() const;
 
  private:
   Detached seal_take(pb::TakeDescription take);
@@ -27,6 +29,8 @@ class TakeSealer {
   const RoomTimeouts& timeouts_;
   const TakeLinks& take_links_;
   std::set<uint32_t> sealing_take_numbers_;
+  /// Those of them that wait for their retry.
+  int failed_seal_count_ = 0;
 };
 
 }  // namespace cuckoo::mixer

@@ -13,27 +13,47 @@ void TimeoutProposer::propose_due_events() {
   if (!awaits_members()) member_lease_end_ = {};
   // The stop of a song that is over surprises no member who is still with the former mixers.
   if (is_recovering() && !is_song_over()) return;
-  const auto list_events = [this](const pb::RoomRecord& record) {
-    return timeouts_.list_due_events(record, get_tick_at(room_.get_room_time()),
-                                     room_.get_context().environment.scheduler.get_wall_time());
-  };
+  const std::vector<pb::RoomEvent> events = list_due_events(room_.get_record());
+  if (events.size() <= pending_event_count_) return;
+  if (std::ranges::all_of(events, is_seal_event)) {
+    if (!is_seal_queued_) queue_seal();
+    return;
+  }
+  for (size_t index = pending_event_count_; index < events.size(); ++index) propose_due_event();
+}
+
+std::vector<pb::RoomEvent> TimeoutProposer::list_due_events(const pb::RoomRecord& record) const {
+  return timeouts_.list_due_events(record, get_tick_at(room_.get_room_time()),
+                                   room_.get_context().environment.scheduler.get_wall_time());
+}
+
+void TimeoutProposer::queue_seal() {
+  is_seal_queued_ = true;
+  room_.get_context().background_writes.run_write(
+      BackgroundWrites::Kind::kTakeSeal, [this, weak_room = room_.weak_from_this()] {
+        const auto room = weak_room.lock();
+        if (!room) return make_ready_future(false);
+        is_seal_queued_ = false;
+        return room_.is_removed() ? make_ready_future(false) : propose_due_event();
+      });
+}
+
+Future<bool> TimeoutProposer::propose_due_event() {
+  const std::weak_ptr<HostedRoom> weak_room = room_.weak_from_this();
   // Each event is decided in its turn, because commands can be waiting before it.
-  const auto proposal = [list_events](const pb::RoomRecord& record) -> Result<pb::RoomEvent> {
-    const std::vector<pb::RoomEvent> events = list_events(record);
+  const auto proposal = [this](const pb::RoomRecord& record) -> Result<pb::RoomEvent> {
+    const std::vector<pb::RoomEvent> events = list_due_events(record);
     if (events.empty()) return Error{ErrorCode::kNotFound, "no event is due any more"};
     return choose_due_event(record, events);
   };
-  const size_t due_count = list_events(room_.get_record()).size();
-  for (size_t index = pending_event_count_; index < due_count; ++index) {
-    ++pending_event_count_;
-    fence_keeper_.propose_event({proposal, std::identity()})
-        .then([this, weak_room = room_.weak_from_this()](const Result<pb::RoomEvent>&) {
-          const auto room = weak_room.lock();
-          if (!room) return;
-          --pending_event_count_;
-          if (!room_.is_removed() && room_.is_primary()) sealer_.start_seals();
-        });
+  ++pending_event_count_;
+  auto outcome = fence_keeper_.propose_event({proposal, std::identity()});
+  const Result<pb::RoomEvent> event = co_await outcome;
+  if (const auto room = weak_room.lock()) {
+    --pending_event_count_;
+    if (!room_.is_removed() && room_.is_primary()) sealer_.start_seals();
   }
+  co_return static_cast<bool>(event);
 }
 
 void TimeoutProposer::export_timers(pb::SyncRoomRequest& request) const {

@@ -24,8 +24,14 @@ class TimeoutProposer {
   [[nodiscard]] bool awaits_members() const;
   /// True until the first round after awaits_members().
   [[nodiscard]] bool is_recovering() const { return member_lease_end_ != RoomTime(); }
+  /// True while the event that begins a seal waits for its turn in BackgroundWrites.
+  [[nodiscard]] bool is_seal_queued() const { return is_seal_queued_; }
 
  private:
+  [[nodiscard]] std::vector<pb::RoomEvent> list_due_events(const pb::RoomRecord& record) const;
+  void queue_seal();
+  /// Resolves with true if an event was due, and has committed.
+  Future<bool> propose_due_event();
   [[nodiscard]] bool is_song_over() const;
 
   HostedRoom& room_;
@@ -35,6 +41,7 @@ class TimeoutProposer {
   RoomTime member_lease_end_;
   /// The proposals that the log has not answered yet.
   size_t pending_event_count_ = 0;
+  bool is_seal_queued_ = false;
 };
 
 }  // namespace cuckoo::mixer
