@@ -35,7 +35,7 @@ function recordTicket(link, name, guest) {
     role: link.role,
     name,
     guest,
-    namesByUserId: { [guest.user_id]: name, ...earlier?.namesByUserId },
+    namesByUserId: { ...earlier?.namesByUserId, [guest.user_id]: name },
     takes: (earlier?.takes ?? []).map((take) =>
       take.sharePath ? take : { ticket: earlier?.guest?.ticket, ...take },
     ),
