@@ -12,8 +12,9 @@
 **Rejected** (not built). Reading the decision back only shortens the window, because an old coordinator's ballot looks like a new one's. Saving in the former way meanwhile needs both protocols, and brings LOSS-205 back.
 A fence on the stores would not cover archived takes. Waiting for every old coordinator of the roster would block these writes for good after one has been replaced under another id.
 
-**Cost.** During a rolling upgrade of the coordinators these three writes need a retry, until the last old one's lease has expired, about 5 s after its exit.
+**Cost.** During a rolling upgrade of the coordinators these three writes need a retry, until the last old one's lease has expired, 5.5 s after its exit (measured, once).
 
 **What remains.** An old coordinator that serves requests without being registered, because it alone is cut off from etcd or is just starting, is not seen.
 
 **Tests.** `SharingTest.WritesThatAnOlderCoordinatorWouldBreakWaitUntilItHasStopped`, `OlderCoordinatorTest.NoSongIsAddedThatItCouldNotRead`.
+By hand, on real processes with a coordinator of ab3e1213: of 600 raced pairs of saves, both got 200 in 96 before the fix, and in none after it. The old coordinator's link got 403 from the new one before, and 200 after.

@@ -8,6 +8,6 @@
 
 **Fix.** Empty objects are written after the documents: `copies/ROOM/NUMBER` outside the take's prefix, and `ack-*` inside it. Verification and reads treat a document that they name as required. Reporting every unfinished take instead would fail each verification of a busy or stopped cluster.
 
-**Cost.** One PUT per take, later revision and annotations file. Takes that an earlier release has moved have none of these objects, so for them the gap remains.
+**Cost.** One PUT per take, later revision and annotations file. Takes that an earlier release has moved have none of these objects, until [a sweep](bug-WRONG-352-earlier-moves-have-no-copy-record.md) adds them.
 
 **Tests.** `ArchiveDamage.VerificationAndReadsNoticeEachLostDocument`.

@@ -107,6 +107,12 @@ Future<Status> ArchiveWriter::acknowledge_revision(TakeListing& listing) {
   return write_file(listing, make_acknowledgement_file(file), "", "");
 }
 
+Future<Status> ArchiveWriter::acknowledge_annotations(TakeListing& listing) {
+  if (listing.is_deleted || listing.annotation_numbers.empty()) return make_ready_future(Status());
+  const std::string file = make_annotations_file(*listing.annotation_numbers.rbegin());
+  return write_file(listing, make_acknowledgement_file(file), "", "");
+}
+
 Future<Result<std::set<IndexEntry>>> ArchiveWriter::find_masked_entries(TakeListing listing) {
   // A corrupt document must not prevent a removal.
   const auto is_failure = [](const Status& status) {

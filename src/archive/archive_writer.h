@@ -28,6 +28,8 @@ class ArchiveWriter {
   Future<Status> write_revision(TakeListing& listing, Revision revision);
   /// Acknowledges the newest revision, unless it is the first, for which make_copy_key() stands.
   Future<Status> acknowledge_revision(TakeListing& listing);
+  /// Acknowledges the newest annotations, if there are any.
+  Future<Status> acknowledge_annotations(TakeListing& listing);
 
   /// Writes the tombstone and the erasure records of `removals` that the bucket lacks, and then
   /// deletes all that any record masks, among `entries` too. Returns the take's files from before.

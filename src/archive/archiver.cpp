@@ -1,5 +1,6 @@
 #include "archive/archiver.h"
 
+#include "archive/acknowledgement_sweep.h"
 #include "base/log.h"
 #include "store/client/concurrency.h"
 #include "store/client/retention.h"
@@ -48,6 +49,7 @@ Archiver::Archiver(const cluster::NodeDirectory& directory, store::StoreClient& 
   sweep_bucket();
   publish_availability();
   compare_with_bucket();
+  acknowledge_earlier_takes();
   settle_revision_notes();
 }
 
@@ -105,16 +107,32 @@ Detached Archiver::publish_availability() {
   }
 }
 
+std::string Archiver::get_bucket_name() const {
+  return objects::hash_content(
+      fmt::format("{} {}", guard_.get_record().adoption_id(), options_.location));
+}
+
 Detached Archiver::compare_with_bucket() {
   while (true) {
     co_await scheduler_.sleep_for(kQueueInterval);
     const Status status = co_await guard_.check_bucket_if_due();
     if (!status || !catalog_.get_map()) continue;
-    const std::string bucket_name = objects::hash_content(
-        fmt::format("{} {}", guard_.get_record().adoption_id(), options_.location));
     // Each cause of a failure is logged where it arises, and the next pass repeats the rest.
-    std::ignore = co_await comparison_.compare_groups(bucket_name, shares_.list_own_groups());
+    std::ignore = co_await comparison_.compare_groups(get_bucket_name(), shares_.list_own_groups());
     std::ignore = co_await comparison_.repeat_comparison(shares_.list_own_groups());
+  }
+}
+
+Detached Archiver::acknowledge_earlier_takes() {
+  AcknowledgementSweep sweep(scheduler_, catalog_.get_environment().key_value_store,
+                             confirmed_bucket_);
+  for (Status status;;) {
+    co_await scheduler_.sleep_for(status ? kQueueInterval : kSweepInterval);
+    if (std::ranges::count(shares_.list_own_groups(), 0) == 0) continue;
+    const Status bucket_status = co_await guard_.check_bucket_if_due();
+    if (!bucket_status) continue;
+    status = co_await sweep.sweep_page(get_bucket_name());
+    if (!status) log_warning("a sweep of the archive failed: {}", status.error().message);
   }
 }
 

@@ -36,7 +36,10 @@ class Archiver {
   [[nodiscard]] bool has_unreachable_group() const;
   void record_store_status(const std::string& address, const Status& status);
   Detached publish_availability();
+  /// Changes when the cluster adopts a bucket, or its location changes. Has a fixed size.
+  [[nodiscard]] std::string get_bucket_name() const;
   Detached compare_with_bucket();
+  Detached acknowledge_earlier_takes();
   Detached settle_revision_notes();
   Detached serve_queue(pb::ArchiveQueue queue, Duration interval, Duration min_age);
   /// Handles the takes that the store at `address` lists.

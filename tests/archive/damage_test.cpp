@@ -103,16 +103,33 @@ TEST(ArchiveDamage, VerificationAndReadsNoticeEachLostDocument) {
   }
 }
 
-TEST(ArchiveDamage, VerificationNoticesTheLossOfATakeThatAnEarlierReleaseHasMoved) {
-  ArchiveCluster cluster;
-  const TakeId take_id = cluster.record_take();
-  cluster.start_coordinators();
-  ASSERT_TRUE(cluster.wait_until_moved({take_id}));
-  // That release has written no copy record.
-  ASSERT_EQ(erase_objects(cluster, kCopiesPrefix), 1);
-  erase_objects(cluster, kTakesPrefix);
-  const uint64_t damaged_count = cluster.verify_bucket()->damaged_take_count;
-  EXPECT_KNOWN_ISSUE("WRONG-352", EXPECT_EQ(damaged_count, 1));
+TEST(ArchiveDamage, VerificationNoticesTheLossesOfTakesThatAnEarlierReleaseHasMoved) {
+  ArchiveCluster former;
+  std::vector<TakeId> take_ids;
+  for (RoomId room_id = 0xa1; room_id <= 0xa5; ++room_id)
+    take_ids.push_back(former.record_take(20, true, TakeId{room_id, 1}));
+  former.start_coordinators();
+  ASSERT_TRUE(former.wait_until_moved(take_ids));
+  ASSERT_TRUE(former.upload_range(take_ids[1], 30, 40));
+  ASSERT_TRUE(former.wait_for(store::revoke_link(former.get_client(), take_ids[2], 0, 7)));
+  ASSERT_TRUE(former.wait_for(former.get_client().delete_take(take_ids[3])));
+  // That release has written neither kind of object.
+  ASSERT_EQ(erase_objects(former, kCopiesPrefix), 5);
+  for (const std::string& key : former.find_objects("/ack-")) former.bucket.objects.erase(key);
+
+  // These stores know none of the takes.
+  const std::unique_ptr<ArchiveCluster> cluster = former.restore_cluster();
+  cluster->start_coordinators();
+  cluster->run_for(10s);
+  EXPECT_EQ(cluster->verify_bucket()->intact_take_count, 4);
+  const std::vector<std::string> lost_prefixes{
+      make_take_prefix(take_ids[0]), make_take_prefix(take_ids[1]) + make_revision_file(2),
+      make_take_prefix(take_ids[2]) + make_annotations_file(1), make_take_prefix(take_ids[4])};
+  for (const std::string& prefix : lost_prefixes) ASSERT_NE(erase_objects(*cluster, prefix), 0);
+  const Result<VerificationReport> report = cluster->verify_bucket();
+  EXPECT_EQ(report->damaged_take_count, 4);
+  EXPECT_EQ(report->deleted_take_count, 1);
+  EXPECT_EQ(report->unpurged_take_count, 0);
 }
 
 TEST(ArchiveDamage, AnErasureFromAnExpiredTakeReachesACopyThatWasMadeWithoutAStop) {

@@ -34,7 +34,8 @@ std::vector<std::string> list_disposable_prefixes() {
           cluster::kFormerKeyPrefix,
           cluster::kUpgradeMarkerKey,
           cluster::kCdnErasurePrefix,
-          cluster::kKeyPrefix + "archive_comparison"};
+          cluster::kKeyPrefix + "archive_comparison",
+          cluster::kKeyPrefix + "archive_sweep"};
 }
 
 struct Offer {
