@@ -116,6 +116,25 @@ TEST(LastCopy, SealStopsWaitingForAFormerReplicaAfterTheLostTimeout) {
   EXPECT_EQ(cluster.wait_for(cluster.get_client().get_manifest(take_id))->lost_ranges_size(), 1);
 }
 
+void expect_revision_without_lost_ranges(StoreCluster& cluster, TakeId take_id) {
+  cluster.run_for(2min);
+  const auto manifest = cluster.wait_for(cluster.get_client().get_manifest(take_id));
+  ASSERT_TRUE(manifest) << manifest.error().message;
+  EXPECT_EQ(manifest->revision(), 2);
+  EXPECT_EQ(manifest->lost_ranges_size(), 0);
+  EXPECT_EQ(manifest->stems(0).frame_count(), 20);
+}
+
+TEST(LastCopy, AFormerReplicaThatReturnsAfterTheLostTimeoutCompletesTheTake) {
+  StoreCluster cluster(3, 1, {.lost_timeout = 1min});
+  const TakeId take_id = leave_open_take_on_former_replica(cluster);
+  cluster.wait_for(cluster.start_seal(make_description(take_id, 20)));
+  cluster.run_for(10min);
+  ASSERT_EQ(cluster.wait_for(cluster.get_client().get_manifest(take_id))->lost_ranges_size(), 1);
+  cluster.start_store(0);
+  expect_revision_without_lost_ranges(cluster, take_id);
+}
+
 TEST(LastCopy, MoveWaitsForTheOnlyIntactCopyOfAnOpenTake) {
   StoreCluster cluster;
   cluster.kill_store(2);
@@ -158,6 +177,20 @@ TEST(LastCopy, ChunkThatStaysUnreadableIsSealedAsLostAfterTheLostTimeout) {
   cluster.run_for(25s);
   ASSERT_TRUE(seal.is_ready());
   EXPECT_EQ(cluster.wait_for(cluster.get_client().get_manifest(take_id))->lost_ranges_size(), 1);
+}
+
+TEST(LastCopy, ReadErrorsThatEndAfterTheLostTimeoutCompleteTheTake) {
+  StoreCluster cluster(3, 1, {.lost_timeout = 1min});
+  const TakeId take_id = cluster.draw_take_id();
+  cluster.append_range(take_id, 0, 20);
+  cluster.run_for(1s);
+  cluster.stores[0].disk.set_read_errors(true);
+  for (const size_t index : {1, 2}) ASSERT_TRUE(cluster.stores[index].disk.truncate_blobs(1));
+  cluster.wait_for(cluster.start_seal(make_description(take_id, 20)));
+  cluster.run_for(10min);
+  ASSERT_EQ(cluster.wait_for(cluster.get_client().get_manifest(take_id))->lost_ranges_size(), 1);
+  cluster.stores[0].disk.set_read_errors(false);
+  expect_revision_without_lost_ranges(cluster, take_id);
 }
 
 TEST(LastCopy, ChunkThatNoStoreHasIntactDelaysNoMoveAndIsNamedByTheDrain) {
