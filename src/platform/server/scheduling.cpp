@@ -42,6 +42,15 @@ bool request_real_time() {
   return false;
 }
 
+/// Lets the threads of the normal policy that wait for the calling real-time thread's core run for
+/// a time slice. Returns at once if none waits.
+void yield_core() {
+  const sched_param normal_parameters{};
+  sched_setscheduler(0, SCHED_OTHER, &normal_parameters);
+  sched_yield();
+  request_real_time();
+}
+
 }  // namespace
 
 std::vector<int> get_allowed_cores() {
@@ -62,34 +71,34 @@ void pin_thread(std::span<const int> cores, pid_t thread_id) {
   CUCKOO_CHECK(sched_setaffinity(thread_id, sizeof(mask), &mask) == 0 || errno == ESRCH);
 }
 
-bool SleepDeficit::record_window(Duration elapsed, Duration sleep_time, Duration cpu_time) {
+bool SleepDeficit::record_window(Duration sleep_time) {
   constexpr int kMinSleepPercent = 8;
   // Reached after 300 ms without sleep, which the queues to the control thread can absorb.
   constexpr Duration kSaturatedDeficit = 24ms;
   constexpr Duration kMaxDeficit = 32ms;
-  // Below this, the thread is behind because a hypervisor or another thread takes its core.
-  constexpr int kMinSaturatedCpuPercent = 85;
-  deficit_ = std::clamp(deficit_ + elapsed * kMinSleepPercent / 100 - sleep_time, {}, kMaxDeficit);
-  return deficit_ >= kSaturatedDeficit && cpu_time > elapsed * kMinSaturatedCpuPercent / 100;
+  deficit_ = std::clamp(deficit_ + kWindow * kMinSleepPercent / 100 - sleep_time, {}, kMaxDeficit);
+  return deficit_ >= kSaturatedDeficit;
 }
 
 RealTimePolicy::RealTimePolicy()
-    : is_permitted_(request_real_time()),
-      window_start_(platform::read_monotonic_clock()),
-      window_start_cpu_time_(read_cpu_time()) {}
+    : is_permitted_(request_real_time()), window_start_(platform::read_monotonic_clock()) {}
 
 void RealTimePolicy::sleep_until(Time wake_time) {
-  constexpr Duration kWindow = 100ms;
   constexpr int kForcedSleepPercent = 10;
-  const Time now = platform::read_monotonic_clock();
-  if (const Duration elapsed = now - window_start_; is_permitted_ && elapsed >= kWindow) {
-    const Duration start_cpu_time = std::exchange(window_start_cpu_time_, read_cpu_time());
-    is_saturated_ = sleep_deficit_.record_window(elapsed, std::exchange(window_sleep_time_, {}),
-                                                 window_start_cpu_time_ - start_cpu_time);
+  constexpr int kMaxYieldPercent = 30;
+  Time now = platform::read_monotonic_clock();
+  if (is_permitted_ && now - window_start_ >= SleepDeficit::kWindow) {
+    is_saturated_ = sleep_deficit_.record_window(std::exchange(window_sleep_time_, {}));
+    window_yield_time_ = {};
     window_start_ = now;
   }
   if (is_saturated_) {
-    // Under the normal policy, other threads would instead get the core for whole scheduler ticks.
+    // A longer sleep would waste the time that no other thread needs.
+    if (wake_time <= now && window_yield_time_ < (now - window_start_) * kMaxYieldPercent / 100) {
+      yield_core();
+      const Time yield_start = std::exchange(now, platform::read_monotonic_clock());
+      window_yield_time_ += now - yield_start;
+    }
     const Duration required_sleep_time = (now - window_start_) * kForcedSleepPercent / 100;
     wake_time = std::max(wake_time, now + required_sleep_time - window_sleep_time_);
   }

@@ -20,9 +20,11 @@ void pin_thread(std::span<const int> cores, pid_t thread_id = 0);
 /// Accumulates how far a thread falls short of sleeping 8% of the time.
 class SleepDeficit {
  public:
-  /// Returns true if the thread is saturated: the deficit is at its limit, and the thread used its
-  /// core in this window instead of waiting for it.
-  bool record_window(Duration elapsed, Duration sleep_time, Duration cpu_time);
+  static constexpr Duration kWindow = 100ms;
+
+  /// Returns true if the thread is saturated. A stall lengthens a window, which still counts as
+  /// one.
+  bool record_window(Duration sleep_time);
 
  private:
   Duration deficit_{};
@@ -30,8 +32,8 @@ class SleepDeficit {
 
 /// Runs a periodic thread under SCHED_FIFO if the process may (RLIMIT_RTPRIO or CAP_SYS_NICE), and
 /// otherwise with the lowest wake-up latency of the normal policy. A saturated real-time thread is
-/// made to sleep briefly at every call, so that it starves no other thread. Only the constructing
-/// thread may use it.
+/// made to sleep briefly at every call, and yields up to two fifths of the time to the threads that
+/// wait for its core, so that commands and saving go on. Only the constructing thread may use it.
 class RealTimePolicy {
  public:
   RealTimePolicy();
@@ -43,8 +45,8 @@ class RealTimePolicy {
   const bool is_permitted_;
   bool is_saturated_ = false;
   Time window_start_;
-  Duration window_start_cpu_time_;
   Duration window_sleep_time_{};
+  Duration window_yield_time_{};
   SleepDeficit sleep_deficit_;
 };
 

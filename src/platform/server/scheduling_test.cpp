@@ -11,18 +11,13 @@ namespace {
 TEST(SleepDeficitTest, ToleratesABurstButNotSustainedSaturation) {
   SleepDeficit deficit;
   for (int burst = 0; burst < 3; ++burst) {
-    EXPECT_FALSE(deficit.record_window(100ms, 25ms, 75ms));
-    EXPECT_FALSE(deficit.record_window(100ms, 0ms, 100ms));
-    EXPECT_FALSE(deficit.record_window(100ms, 0ms, 100ms));
+    EXPECT_FALSE(deficit.record_window(25ms));
+    EXPECT_FALSE(deficit.record_window(0ms));
+    EXPECT_FALSE(deficit.record_window(0ms));
   }
-  EXPECT_TRUE(deficit.record_window(100ms, 0ms, 100ms));
-  EXPECT_TRUE(deficit.record_window(100ms, 5ms, 90ms));
-  EXPECT_FALSE(deficit.record_window(100ms, 12ms, 88ms));
-}
-
-TEST(SleepDeficitTest, IgnoresAThreadThatIsKeptOffItsCore) {
-  SleepDeficit deficit;
-  for (int window = 0; window < 10; ++window) EXPECT_FALSE(deficit.record_window(100ms, 0ms, 50ms));
+  EXPECT_TRUE(deficit.record_window(0ms));
+  EXPECT_TRUE(deficit.record_window(5ms));
+  EXPECT_FALSE(deficit.record_window(12ms));
 }
 
 long count_voluntary_switches() {
