@@ -65,6 +65,7 @@ bool StreamPolicy::poll(Time now, bool is_capturing) {
 
 bool StreamPolicy::select_for_frame(Time now, const MixerLink& link) {
   if (links_.is_healthier_than_primary(link)) extend_duplication(now);
+  if (link.get_status().is_overloaded && !links_.is_primary(link)) return false;
   return (is_streaming_to(now, link) || (now < duplication_end_ && !is_redundant(now, link))) &&
          !is_probing(now, link);
 }

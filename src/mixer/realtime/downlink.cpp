@@ -79,7 +79,7 @@ void send_downlink(const RoomContext& room, Time now, MemberSession& session,
   // Before its first packet, the client may not have the session's key.
   if (session.link.get_highest_counter() == 0) return;
   packet.set_health(room.get_health());
-  packet.is_overloaded = room.thread.overload.is_overloaded() && !ownership.is_backing_up();
+  packet.is_overloaded = room.thread.overload.was_just_overloaded() && !ownership.is_backing_up();
   packet.may_be_replaced = ownership.may_be_replaced() || should_request_rejoin(room);
   // The member relays the events after this one. The timeline gets them first, so that it never
   // waits for the control thread. They are then repeated until the view has them too.

@@ -18,8 +18,6 @@ constexpr Duration kWakeUpStep = 1ms;
 /// Bounds how long a datagram or task waits.
 constexpr Duration kMaxSleep = 4ms;
 constexpr Duration kIdleSleep = 50ms;
-/// A longer pause between polls means that this thread, not its peers, was silent.
-constexpr Duration kOwnStallThreshold = 20ms;
 constexpr size_t kHeartbeatsPerBeacon = 16;
 /// The control thread posts a task at least once a second.
 constexpr Duration kControlThreadTimeout = 3s;
@@ -147,8 +145,7 @@ void MixThread::mix_due_rooms(Time now) {
 }
 
 Time MixThread::poll(Time now) {
-  if (last_poll_ && now - *last_poll_ > kOwnStallThreshold)
-    context_.peers.discount_stall(now, now - *last_poll_);
+  context_.peers.record_poll(now);
   // A longer pause may have been one of the whole process.
   control_silence_ += std::min(now - last_poll_.value_or(now), kIdleSleep);
   context_.is_control_thread_hung = control_silence_ > kControlThreadTimeout;

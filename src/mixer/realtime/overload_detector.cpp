@@ -36,6 +36,11 @@ void OverloadDetector::record_poll(Time now, Time next_poll_time) {
   planned_poll_time_ = next_poll_time;
 }
 
+bool OverloadDetector::is_catching_up(Time arrival_time) const {
+  return is_behind_ || was_just_overloaded() || get_stall(arrival_time) > kFrameDuration ||
+         arrival_time < last_poll_time_ - kFrameDuration;
+}
+
 bool OverloadDetector::is_short_of_cpu() const { return excess_stall_time_ > kMaxExcessStallTime; }
 
 bool OverloadDetector::is_overloaded() const { return behind_time_ > kOverloadDelay; }

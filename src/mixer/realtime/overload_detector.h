@@ -31,6 +31,11 @@ class OverloadDetector {
     return time - kLateMixThreshold > planned_poll_time_ ? time - planned_poll_time_ : Duration();
   }
 
+  /// True if the thread has no time for a peer's members: its own work is late or just was, or the
+  /// datagram that arrived at `arrival_time` is part of a backlog.
+  [[nodiscard]] bool is_catching_up(Time arrival_time) const;
+  /// True if more work would only make the thread's own rooms late, whatever its seats.
+  [[nodiscard]] bool lacks_cpu() const { return was_just_overloaded() || is_short_of_cpu(); }
   /// True while stalls keep taking over a tenth of the thread's time, as on an oversold host.
   [[nodiscard]] bool is_short_of_cpu() const;
   /// The part of the last seconds that those stalls have taken, or 0 unless is_short_of_cpu().
@@ -43,7 +48,7 @@ class OverloadDetector {
   /// already. The rooms of a primary that `has_failed` may take a few seats beyond the limit,
   /// because whole rooms pass the quotas by which the reserve is divided.
   [[nodiscard]] bool is_saturated(bool is_mixing, bool has_failed = false) const {
-    return was_just_overloaded() || is_short_of_cpu() ||
+    return lacks_cpu() ||
            free_channel_count_ + (has_failed ? failover_excess_count_ : 0) < (is_mixing ? 0 : 1);
   }
 

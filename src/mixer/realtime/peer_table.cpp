@@ -8,6 +8,8 @@ namespace {
 constexpr size_t kMaxPeers = 1024;
 /// A new peer sends no heartbeat until it has heard of the shared room.
 constexpr Duration kNewPeerGrace = 250ms;
+/// A longer pause between polls means that this thread, not its peers, was silent.
+constexpr Duration kOwnStallThreshold = 20ms;
 constexpr uint8_t kMaxUnansweredCount = 1s / kHeartbeatInterval;
 /// The sender's id and counter, which follow the type byte and make the nonce.
 constexpr size_t kHeartbeatNonceBytes = 12;
@@ -98,9 +100,18 @@ bool PeerTable::is_overloaded(uint32_t peer_id) const {
   return peer != peers_.end() && peer->is_overloaded;
 }
 
-void PeerTable::discount_stall(Time now, Duration stall) {
-  for (Peer& peer : peers_)
+PeerStall PeerTable::get_last_stall(uint32_t peer_id) const {
+  const auto peer = std::ranges::find(peers_, peer_id, &Peer::id);
+  return peer == peers_.end() ? PeerStall() : peer->last_stall;
+}
+
+void PeerTable::record_poll(Time now) {
+  const Duration stall = now - std::exchange(last_poll_time_, now).value_or(now);
+  if (stall <= kOwnStallThreshold) return;
+  for (Peer& peer : peers_) {
     peer.last_heard = std::max(peer.last_heard, std::min(now, peer.last_heard + stall));
+    peer.last_stall.record_silence(now - stall, now);
+  }
 }
 
 void PeerTable::queue_beacon(uint32_t peer_id, const RoomBeacon& beacon) {
@@ -173,7 +184,9 @@ bool PeerTable::receive_heartbeat(Time arrival_time, ByteSpan datagram, BeaconBa
   peer->received_part_mask |= part_bit;
   if (counter > peer->highest_counter) {
     peer->highest_counter = counter;
-    peer->last_heard = arrival_time;
+    // A heartbeat that has waited in this thread's socket says nothing of the time since.
+    const Time heard_time = std::max(arrival_time, last_poll_time_.value_or(arrival_time));
+    peer->last_stall.record_silence(std::exchange(peer->last_heard, heard_time), heard_time);
     peer->unanswered_count = 0;
     peer->reported_unanswered_count = unanswered_count;
     peer->is_overloaded = is_overloaded;

@@ -5,6 +5,7 @@
 #include "base/ids.h"
 #include "base/time.h"
 #include "mixer/realtime/failover_timing.h"
+#include "mixer/realtime/peer_stall.h"
 #include "mixer/realtime/position_hold.h"
 #include "mixer/realtime/relay_codec.h"
 #include "protocol/media_packets.h"
@@ -53,7 +54,10 @@ class PeerTable {
   [[nodiscard]] bool is_unheard_by(uint32_t peer_id) const;
   /// As the peer's last heartbeat reports.
   [[nodiscard]] bool is_overloaded(uint32_t peer_id) const;
-  void discount_stall(Time now, Duration stall);
+  /// The last time that the peer's heartbeats were interrupted, by its stall or by this thread's.
+  [[nodiscard]] PeerStall get_last_stall(uint32_t peer_id) const;
+  /// Call at the start of each poll.
+  void record_poll(Time now);
 
   /// A heartbeat has as many datagrams as its beacons need. This sends one that is full.
   void queue_beacon(uint32_t peer_id, const RoomBeacon& beacon);
@@ -79,6 +83,7 @@ class PeerTable {
     uint64_t next_counter = 0;
     uint64_t highest_relay_counter = 0;
     Time last_heard;
+    PeerStall last_stall;
     /// Heartbeats sent since the last one was received: by this thread, and by the peer.
     uint8_t unanswered_count = 0;
     uint8_t reported_unanswered_count = 0;
@@ -98,6 +103,7 @@ class PeerTable {
   /// Numbers the heartbeats to all peers.
   uint64_t heartbeat_number_;
   bool is_overloaded_ = false;
+  std::optional<Time> last_poll_time_;
   RelayCodec relay_codec_;
   std::vector<Peer> peers_;
 };

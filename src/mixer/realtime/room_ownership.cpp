@@ -72,6 +72,12 @@ bool RoomOwnership::hears_primary(Time now) const {
   return context_.peers.get_silence(now, protocol::get_primary_id(epoch_)) <= kBackupTimeout;
 }
 
+bool RoomOwnership::needs_relay(Time now, const ClientEvidence& client) const {
+  const uint32_t primary_id = protocol::get_primary_id(epoch_);
+  return hears_primary(now) && !is_backing_up() && !context_.peers.is_overloaded(primary_id) &&
+         !client.is_alarm_explained_by(context_.peers.get_last_stall(primary_id));
+}
+
 protocol::HealthRank RoomOwnership::get_min_primary_health(Time now) const {
   const uint32_t primary_id = protocol::get_primary_id(epoch_);
   if (get_beacon_silence(now) > kBeaconLifetime || !hears_primary(now))
@@ -132,7 +138,7 @@ std::optional<StandbyStatus> RoomOwnership::get_standby_status(Time now,
   const uint32_t primary_id = protocol::get_primary_id(epoch_);
   StandbyStatus status{
       .is_saturated = context_.overload.is_saturated(is_mixing(), !hears_primary(now)),
-      .is_overloaded = context_.overload.is_overloaded(),
+      .is_overloaded = context_.overload.was_just_overloaded(),
       .is_primary_overloaded = context_.peers.is_overloaded(primary_id),
       .is_unheard = context_.peers.is_unheard_by(primary_id),
       .command_wait =
@@ -142,6 +148,7 @@ std::optional<StandbyStatus> RoomOwnership::get_standby_status(Time now,
       // Clients do not follow a primary that a newer placement has dropped.
       .primary_silence = has_mixer(view, primary_id) ? context_.peers.get_silence(now, primary_id)
                                                      : now - epoch_change_time_,
+      .primary_stall = is_backing_up() ? PeerStall() : context_.peers.get_last_stall(primary_id),
       .epoch_age = now - epoch_change_time_,
       .transfer_order = static_cast<double>(room_id_ % kTransferOrderCount) / kTransferOrderCount};
   for (const RoomView::Mixer& mixer : view.mixers) {
@@ -203,7 +210,7 @@ bool RoomOwnership::evaluate_standby(Time now, bool is_tick_due, const RoomView&
   if (action == StandbyAction::kBackUp) {
     context_.counters.backups += !is_backing_up();
     backup_request_time_ = now;
-  } else if (action != StandbyAction::kIdle && is_backing_up() &&
+  } else if (action != StandbyAction::kIdle && is_backing_up() && !status->is_overloaded &&
              (now - backup_request_time_ < kStreamTimeout || has_new_member(now, clients))) {
     // Members return to the primary one by one, and one that stalls again needs the backup at once.
     return true;

@@ -57,6 +57,9 @@ class RoomOwnership {
                                          const RoomView& view) const;
   /// False once the primary's heartbeats have stopped for kBackupTimeout.
   [[nodiscard]] bool hears_primary(Time now) const;
+  /// True if relaying would help the alarmed `client`: the primary runs, has time for it, and has
+  /// not just caused the alarm by a stall.
+  [[nodiscard]] bool needs_relay(Time now, const ClientEvidence& client) const;
   /// The lowest health that a member can truthfully report of the primary.
   [[nodiscard]] protocol::HealthRank get_min_primary_health(Time now) const;
   /// Adopts an uncommitted epoch that a client or peer reports, if it is plausible.

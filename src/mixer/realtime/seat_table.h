@@ -19,6 +19,8 @@ struct alignas(64) RoomSeat {
   SeatStatistics take_statistics;
   /// The frames that were mixed after the room's close. A new session does not reset it.
   uint32_t closed_frame_count = 0;
+  /// When this mixer, as a standby, last answered one of the member's packets.
+  Time last_answer_time = Time::min();
   /// Keeps one member's relayed announcements from filling the notice queue.
   TokenBucket relay_limit{20, 5};
   /// The same for its handshakes.

@@ -28,7 +28,7 @@ class Evidence {
   [[nodiscard]] bool has_majority_alarm() const {
     // Members who return from an outage together have old alarms.
     const size_t count = count_streaming([this](const ClientEvidence& client) {
-      return client.alarm_start && client.alarm_time > standby_.room_time - kBackupAlarmTimeout;
+      return is_alarmed(client) && client.alarm_time > standby_.room_time - kBackupAlarmTimeout;
     });
     return count >= 2 && is_majority(count);
   }
@@ -36,18 +36,18 @@ class Evidence {
   [[nodiscard]] bool needs_backup() const {
     if (standby_.is_overloaded && standby_.primary_silence < kBackupAlarmTimeout) return false;
     // A primary that works serves a minority of the members through this standby's relay.
-    const auto is_alarmed = [](const ClientEvidence& client) {
-      return client.alarm_start.has_value();
-    };
+    const size_t alarm_count =
+        count_streaming([this](const ClientEvidence& client) { return is_alarmed(client); });
     if (standby_.primary_silence <= kBackupTimeout && !standby_.is_primary_overloaded &&
-        !standby_.is_unheard && !is_majority(count_streaming(is_alarmed)))
+        !standby_.is_unheard && !is_majority(alarm_count))
       return false;
     const bool is_eager =
         standby_.is_next_in_rank && !standby_.is_saturated &&
         (standby_.is_primary_failing() || standby_.is_primary_overloaded || has_majority_alarm());
     const auto requests_backup = [&](const ClientEvidence& client) {
       return is_eager ||
-             has_lasted(client, client.alarm_start, kBackupAlarmTimeout - client.round_trip);
+             (is_alarmed(client) &&
+              has_lasted(client, client.alarm_start, kBackupAlarmTimeout - client.round_trip));
     };
     const auto is_confirmed = [&](const ClientEvidence& client) {
       return requests_backup(client) &&
@@ -66,7 +66,10 @@ class Evidence {
         return has_lasted(client, client.confirmation_start, duration);
       });
     };
-    if (is_majority(count_confirmed(kOwnershipTimeout + timeout))) return true;
+    // An overload explains these alarms, and moves a room only to a healthier standby.
+    if (!standby_.is_primary_overloaded &&
+        is_majority(count_confirmed(kOwnershipTimeout + timeout)))
+      return true;
     if (silence <= timeout) return false;
     // The packets must be newer than the timeout, or this standby may be the one that is cut off.
     const size_t witness_count = count_streaming([&](const ClientEvidence& client) {
@@ -84,6 +87,12 @@ class Evidence {
   }
 
  private:
+  /// The alarms that a stall leaves behind are no evidence against a primary that runs again.
+  [[nodiscard]] bool is_alarmed(const ClientEvidence& client) const {
+    return client.alarm_start && (standby_.primary_silence > kBackupTimeout ||
+                                  !client.is_alarm_explained_by(standby_.primary_stall));
+  }
+
   /// A period counts only as far as packets have shown it.
   [[nodiscard]] bool has_lasted(const ClientEvidence& client, std::optional<Time> start,
                                 Duration duration) const {
@@ -148,6 +157,11 @@ void ClientEvidence::record_packet(Time arrival_time, const protocol::UplinkPack
 
 bool ClientEvidence::is_streaming_at(Time now) const {
   return is_streaming && now - *last_heard <= kStreamTimeout;
+}
+
+bool ClientEvidence::is_alarm_explained_by(const PeerStall& stall) const {
+  return alarm_start > stall.start_time &&
+         *last_heard - round_trip - 2 * kFrameDuration < stall.end_time;
 }
 
 bool needs_backup_for_all(Time now, const StandbyStatus& standby,

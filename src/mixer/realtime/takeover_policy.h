@@ -2,6 +2,7 @@
 
 #include <span>
 
+#include "mixer/realtime/peer_stall.h"
 #include "protocol/media_packets.h"
 
 namespace cuckoo::mixer {
@@ -14,6 +15,9 @@ struct ClientEvidence {
                      protocol::HealthRank own_rank, protocol::HealthRank min_primary_rank = {});
 
   [[nodiscard]] bool is_streaming_at(Time now) const;
+  /// True if the alarm began in the primary's `stall`, and the client cannot have heard the primary
+  /// again before it sent its last packet.
+  [[nodiscard]] bool is_alarm_explained_by(const PeerStall& stall) const;
 
   std::optional<Time> last_heard;
   Time first_heard = Time::min();
@@ -38,7 +42,7 @@ struct StandbyStatus {
   bool is_next_in_rank = true;
   /// This thread was just behind, or is at its seat limit.
   bool is_saturated = false;
-  /// This thread is behind now.
+  /// This thread is behind now, or just was.
   bool is_overloaded = false;
   bool is_primary_overloaded = false;
   /// The primary does not hear this standby, which therefore cannot relay.
@@ -48,6 +52,8 @@ struct StandbyStatus {
   size_t member_count = 0;
   RoomTime room_time;
   Duration primary_silence{};
+  /// The primary's last stall, unless this standby is backing it up.
+  PeerStall primary_stall;
   /// Since this standby learned of the current primary.
   Duration epoch_age{};
   /// From 0 to 1, and fixed for a room: its turn among the rooms that leave an overloaded mixer.

@@ -9,7 +9,9 @@ namespace {
 
 /// A member whose uplink has stalled still hears the mix for this long.
 constexpr Duration kMixTimeout = 10s;
-/// No client would play a mix that is later than this, so the tick is skipped.
+/// Bounds on the lateness at which a tick is skipped. Members learn from mixes within the first to
+/// allow for stalls, and no client would play one beyond the second.
+constexpr Duration kMinSkippedLateness = 2 * kFrameDuration;
 constexpr Duration kMaxMixLateness = 100ms;
 
 /// Gives the seat a channel exactly if its member is connected. Returns whether it has one.
@@ -50,6 +52,17 @@ bool admit_frame_after_close(Tick tick, RoomSeat& seat) {
   return true;
 }
 
+/// False if a mix that leaves `lateness` after its deadline would miss every member's playout.
+bool is_playable(const RoomContext& room, Duration lateness) {
+  if (lateness <= kMinSkippedLateness) return true;
+  const Duration departure = room.schedule.get_deadline() + lateness;
+  return lateness <= kMaxMixLateness &&
+         std::ranges::any_of(room.table.seats, [&](const RoomSeat& seat) {
+           return seat.session &&
+                  departure + seat.report.round_trip / 2 < seat.report.playout_delay;
+         });
+}
+
 void skip_late_ticks(RoomContext& room, Tick tick_count) {
   room.schedule.skip_ticks(tick_count);
   for (const RoomSeat& seat : room.table.seats)
@@ -76,7 +89,7 @@ size_t TickMixer::prepare_mix(RoomContext& room, Time now,
   const auto backlog_tick_count = static_cast<Tick>(lateness / kFrameDuration);
   if (room.thread.overload.is_overloaded()) {
     skip_late_ticks(room, backlog_tick_count);
-  } else if (lateness > kMaxMixLateness) {
+  } else if (!is_playable(room, lateness)) {
     skip_late_ticks(room, backlog_tick_count + 1);
     return 0;
   }

@@ -13,6 +13,8 @@ constexpr Duration kMaxRepairDelay = 150ms;
 constexpr Duration kMaxFrameAdvance = 300ms;
 /// Exceeds every deadline. A backlog of older frames must not displace live payloads.
 constexpr Duration kMaxMixableLateness = 500ms;
+/// A standby that is catching up answers each member at most this often.
+constexpr Duration kSparseAnswerInterval = 250ms;
 
 void follow_reported_epoch(RoomContext& room, Time arrival_time, size_t seat_index,
                            const protocol::UplinkPacket& packet) {
@@ -97,17 +99,22 @@ void answer_as_standby(RoomContext& room, Time arrival_time, MemberSession& sess
                        const protocol::UplinkPacket& packet, bool is_newest) {
   RoomOwnership& ownership = room.ownership;
   if (is_newest && packet.is_streaming) ownership.start_evaluations(arrival_time);
-  if (packet.alarm_time && ownership.hears_primary(arrival_time) && !ownership.is_backing_up()) {
-    if (!room.thread.alarm_budget.admit_packet(arrival_time,
-                                               room.table.evidence[session.seat_index]))
-      return;
-    relay_uplink(room, session, packet, is_newest);
+  const ClientEvidence& client = room.table.evidence[session.seat_index];
+  Time& last_answer_time = room.table.seats[session.seat_index].last_answer_time;
+  // Each answer and each relayed packet costs as much as a mix.
+  if (room.thread.overload.is_catching_up(arrival_time)) {
+    if (last_answer_time > arrival_time - kSparseAnswerInterval) return;
+  } else if (packet.alarm_time && ownership.hears_primary(arrival_time) &&
+             !ownership.is_backing_up()) {
+    if (!room.thread.alarm_budget.admit_packet(arrival_time, client)) return;
+    if (ownership.needs_relay(arrival_time, client)) relay_uplink(room, session, packet, is_newest);
   }
   // A client that merely duplicates its uplink needs a reply only now and then.
   if (is_newest && !room.is_serving(arrival_time, session.seat_index) &&
       !session.relay.is_carrying_mixes(arrival_time) &&
       (!packet.is_streaming || packet.alarm_time || packet.report ||
-       room.thread.overload.is_overloaded())) {
+       room.thread.overload.was_just_overloaded())) {
+    last_answer_time = arrival_time;
     protocol::DownlinkPacket reply;
     send_downlink(room, arrival_time, session, reply);
   }
