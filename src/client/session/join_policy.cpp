@@ -13,8 +13,9 @@ constexpr Duration kLostMixersTimeout = 600ms;
 constexpr Duration kLostMixersJoinBackoff = 100ms;
 constexpr Duration kMinJoinBackoff = 250ms;
 constexpr Duration kMaxJoinBackoff = 2s;
-/// Applies while the mixers lack only etcd, because in its outage every client of the cluster asks.
-constexpr Duration kMaxJoinBackoffWithoutEtcd = 8s;
+/// Applies while the mixers lack only etcd or the servers are overloaded, because every client of
+/// the cluster then asks.
+constexpr Duration kMaxSharedJoinBackoff = 8s;
 /// Applies once an offline member has lost its seat, because then no mixer shows that it is back.
 constexpr Duration kMaxOfflineJoinBackoff = 500ms;
 /// A first join is given up after this long. A resumption never is.
@@ -47,17 +48,20 @@ bool JoinPolicy::has_missed_too_many_events() const {
          room_.get_state().sequence() + protocol::kRecentEventCount;
 }
 
-Duration JoinPolicy::get_max_backoff(bool has_sent_leave) const {
+Duration JoinPolicy::get_max_backoff(bool has_sent_leave, bool is_overloaded) const {
   if (room_.has_joined() && get_primary_silence() > protocol::kMemberTimeout &&
       control_channel_.is_offline())
     return kMaxOfflineJoinBackoff;
-  const bool lacks_only_etcd =
-      room_.has_joined() && !has_sent_leave && needs_rejoin() && !has_lost_room();
-  return lacks_only_etcd ? kMaxJoinBackoffWithoutEtcd : kMaxJoinBackoff;
+  if (!room_.has_joined() || has_sent_leave) return kMaxJoinBackoff;
+  const bool lacks_only_etcd = needs_rejoin() && !has_lost_room();
+  return lacks_only_etcd || (is_overloaded && !control_channel_.is_offline())
+             ? kMaxSharedJoinBackoff
+             : kMaxJoinBackoff;
 }
 
-Duration JoinPolicy::get_next_backoff(Duration backoff, bool has_sent_leave) const {
-  return std::clamp(backoff * 2, kMinJoinBackoff, get_max_backoff(has_sent_leave));
+Duration JoinPolicy::get_next_backoff(Duration backoff, bool has_sent_leave,
+                                      bool is_overloaded) const {
+  return std::clamp(backoff * 2, kMinJoinBackoff, get_max_backoff(has_sent_leave, is_overloaded));
 }
 
 bool JoinPolicy::should_retry_join(const Error& error) const {

@@ -9,6 +9,11 @@ inline bool is_transient(const Error& error) {
   return error.code == ErrorCode::kUnavailable || error.code == ErrorCode::kUnknownOutcome;
 }
 
+/// True for the errors with which a coordinator sheds a request, or gives up waiting for it.
+inline bool is_overload(const Error& error) {
+  return error.code == ErrorCode::kRateLimited || error.code == ErrorCode::kUnknownOutcome;
+}
+
 /// Decides when a session asks a coordinator for its room, how often, and for how long.
 class JoinPolicy {
  public:
@@ -23,7 +28,9 @@ class JoinPolicy {
   /// Requires that the member has joined.
   [[nodiscard]] bool needs_rejoin() const;
   [[nodiscard]] Duration get_first_backoff() const;
-  [[nodiscard]] Duration get_next_backoff(Duration backoff, bool has_sent_leave) const;
+  /// `is_overloaded` is true if the last attempt failed with an error that is_overload() accepts.
+  [[nodiscard]] Duration get_next_backoff(Duration backoff, bool has_sent_leave,
+                                          bool is_overloaded) const;
   [[nodiscard]] bool should_retry_join(const Error& error) const;
   [[nodiscard]] Duration get_primary_silence() const {
     return scheduler_.now() - media_.get_last_acknowledged();
@@ -34,7 +41,7 @@ class JoinPolicy {
   [[nodiscard]] bool has_lost_room() const;
   /// Only a grant can then bring the member up to date.
   [[nodiscard]] bool has_missed_too_many_events() const;
-  [[nodiscard]] Duration get_max_backoff(bool has_sent_leave) const;
+  [[nodiscard]] Duration get_max_backoff(bool has_sent_leave, bool is_overloaded) const;
 
   const Scheduler& scheduler_;
   const ControlChannel& control_channel_;

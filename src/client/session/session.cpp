@@ -150,8 +150,9 @@ class RoomSession final : public Session, public std::enable_shared_from_this<Ro
   Detached join_room() {
     const std::weak_ptr<RoomSession> session = weak_from_this();
     is_joining_ = true;
+    bool is_overloaded = false;
     for (Duration backoff = join_policy_.get_first_backoff(); !has_ended_;
-         backoff = join_policy_.get_next_backoff(backoff, has_sent_leave_)) {
+         backoff = join_policy_.get_next_backoff(backoff, has_sent_leave_, is_overloaded)) {
       backoff_end_ = {};
       scheduler_.schedule_after(
           from_seconds(to_seconds(backoff) * (0.25 + random_.draw_fraction())),
@@ -170,6 +171,7 @@ class RoomSession final : public Session, public std::enable_shared_from_this<Ro
         if (session.expired() || has_ended_) co_return;
       }
       may_have_seat_ |= grant || grant.has_error(ErrorCode::kUnknownOutcome);
+      is_overloaded = !grant && is_overload(grant.error());
       if (grant) {
         apply_grant(*grant);
       } else if (!join_policy_.should_retry_join(grant.error())) {

@@ -33,6 +33,8 @@ void RoomOwnership::raise_epoch(Time now, protocol::Epoch epoch) {
   if (epoch <= epoch_) return;
   // A former primary's clock is right, so a beacon that was held up must not move it.
   if (is_primary()) last_beacon_ = now;
+  if (is_primary() && protocol::get_primary_id(epoch) != context_.own_id)
+    tenures_.record_loss(now, primary_health_ == protocol::HealthRank::kDraining);
   epoch_ = epoch;
   epoch_change_time_ = now;
   // Another mixer's takeover ends no backup, because a new member may have reached only this one.
@@ -141,6 +143,7 @@ std::optional<StandbyStatus> RoomOwnership::get_standby_status(Time now,
       .is_overloaded = context_.overload.was_just_overloaded(),
       .is_primary_overloaded = context_.peers.is_overloaded(primary_id),
       .is_unheard = context_.peers.is_unheard_by(primary_id),
+      .backoff_level = tenures_.get_failure_count(now) + (context_.overload.lacks_cpu() ? 1 : 0),
       .command_wait =
           now < command_timeout_time_ ? std::optional(now - command_wait_start_) : std::nullopt,
       .member_count = kMaxSeats - std::ranges::count(view.seats, 0, &RoomView::Seat::member_id),
@@ -204,6 +207,7 @@ bool RoomOwnership::evaluate_standby(Time now, bool is_tick_due, const RoomView&
   if (action == StandbyAction::kTakeOver || action == StandbyAction::kHandOver) {
     ++(action == StandbyAction::kTakeOver ? context_.counters.takeovers
                                           : context_.counters.handovers);
+    tenures_.record_takeover(now);
     raise_epoch(now, protocol::make_next_epoch(epoch_, context_.own_id));
     return false;
   }

@@ -2,6 +2,7 @@
 
 #include "mixer/realtime/room_view.h"
 #include "mixer/realtime/takeover_policy.h"
+#include "mixer/realtime/tenure_history.h"
 #include "mixer/realtime/thread_context.h"
 
 namespace cuckoo::mixer {
@@ -139,6 +140,7 @@ class RoomOwnership {
   /// When the rules last asked for a backup.
   Time backup_request_time_;
   Time next_evaluation_time_ = Time::max();
+  TenureHistory tenures_;
 };
 
 }  // namespace cuckoo::mixer
