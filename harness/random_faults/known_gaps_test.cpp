@@ -95,7 +95,7 @@ TEST_F(SlowKnownGapTest, GapAndLagWhileEveryMixerIsSlow) {
   workload::Workload workload = make_workload(kSettings, 4);
   const Maxima maxima = measure_maxima(workload);
   EXPECT_KNOWN_ISSUE("MISS-37", EXPECT_LE(maxima.gap_ms, kGapLimitMs));
-  EXPECT_KNOWN_ISSUE("MISS-37", EXPECT_LE(maxima.lag_p99_ms, kLagP99LimitMs));
+  EXPECT_LE(maxima.lag_p99_ms, kLagP99LimitMs);
   workload.faults.clear();
   EXPECT_LE(measure_maxima(workload).lag_p99_ms, kLagP99LimitMs);
 }
