@@ -4,6 +4,7 @@
 
 #include <iomanip>
 #include <nlohmann/json.hpp>
+#include <numeric>
 #include <sstream>
 
 #include "protocol/api/api.pb.h"
@@ -13,6 +14,17 @@ namespace {
 
 /// A single URL can be a proxy's, so it stands for this many coordinators.
 constexpr size_t kCoordinatorsPerProxy = 3;
+/// A call ends after this many responses that it could retry. An outage that all coordinators share
+/// would otherwise multiply each call by their number.
+constexpr size_t kMaxErrorResponseCount = 8;
+
+/// Returns the distance between the origins of consecutive attempts. In a long list, neighbors may
+/// share a rack, so the attempts are spread over it.
+size_t choose_origin_stride(size_t origin_count) {
+  size_t stride = (origin_count + kMaxErrorResponseCount - 1) / kMaxErrorResponseCount;
+  while (stride > 1 && std::gcd(stride, origin_count) != 1) ++stride;
+  return stride;
+}
 
 /// Any JSON object, such as a proxy's status page, parses as a message of default values. But a
 /// coordinator writes every field without presence, and every release has the first of those.
@@ -73,12 +85,16 @@ class CoordinatorPool::Call : public std::enable_shared_from_this<Call> {
   }
 
  private:
-  /// Returns false if no coordinator or no time is left.
+  /// Returns false if no coordinator or no time is left, or the caller has its result.
   bool start_attempt() {
     const Duration elapsed = pool_->scheduler.now() - start_time_;
     const Duration timeout = policy_.timeout - elapsed;
-    if (started_count_ == pool_->origins.size() || timeout <= 0s) return false;
-    const size_t origin_index = (first_index_ + started_count_) % pool_->origins.size();
+    const size_t origin_count = pool_->origins.size();
+    if (started_count_ == origin_count || timeout <= 0s ||
+        response_count_ >= kMaxErrorResponseCount || promise_.get_future().is_ready())
+      return false;
+    const size_t origin_index =
+        (first_index_ + started_count_ * choose_origin_stride(origin_count)) % origin_count;
     if (started_count_++ > 0) request_.headers["elapsed-ms"] = std::to_string(elapsed / 1ms);
     if (pool_->has_single_url) request_.headers["coordinator-index"] = std::to_string(origin_index);
     ++pending_count_;
@@ -102,6 +118,7 @@ class CoordinatorPool::Call : public std::enable_shared_from_this<Call> {
     --pending_count_;
     pool_->is_offline = !response;
     if (response) {
+      ++response_count_;
       pool_->has_received_response = true;
       pool_->server_unix_ms = parse_server_unix_ms(*response);
     }
@@ -188,6 +205,7 @@ class CoordinatorPool::Call : public std::enable_shared_from_this<Call> {
   size_t first_index_;
   size_t started_count_ = 0;
   size_t pending_count_ = 0;
+  size_t response_count_ = 0;
   bool is_answered_ = false;
   bool may_have_effect_ = false;
   bool has_unavailable_response_ = false;

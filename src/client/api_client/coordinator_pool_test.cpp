@@ -55,6 +55,20 @@ TEST_F(CoordinatorPoolTest, MovesPastASilentCoordinatorAndStaysThere) {
   EXPECT_THAT(called_origins, ElementsAre("a", "b", "b"));
 }
 
+TEST_F(CoordinatorPoolTest, SharedOutageCostsEightAttemptsAcrossALongList) {
+  std::vector<std::string> origins;
+  for (int index = 0; index < 200; ++index) {
+    replies[origins.emplace_back(std::to_string(index))] = {
+        1ms, api::make_error_response({ErrorCode::kUnavailable, "etcd is unavailable"})};
+  }
+  pool = CoordinatorPool(process, *this, origins, "key", 0);
+  EXPECT_TRUE(send_command().has_error(ErrorCode::kUnavailable));
+  EXPECT_THAT(called_origins, ElementsAre("0", "27", "54", "81", "108", "135", "162", "189"));
+  for (const std::string& origin : origins) replies[origin].response = refused_connection;
+  replies["1"].response = http::Response();
+  EXPECT_TRUE(send_command());
+}
+
 TEST_F(CoordinatorPoolTest, KeepsTheDateOfTheLastResponse) {
   for (const char* origin : {"a", "b", "c"}) replies[origin] = {1ms, refused_connection};
   EXPECT_FALSE(send_command());
