@@ -160,15 +160,27 @@ bool NodeDirectory::is_record_stale() const {
 Future<> NodeDirectory::publish_record() {
   Transaction transaction;
   transaction.puts.push_back({kNodePrefix + self_.id(), self_.SerializeAsString(), lease_id_});
-  transaction.puts.push_back({kRosterPrefix + self_.id(), self_.SerializeAsString()});
+  // After a long stall of etcd all nodes register again, and every coordinator watches the roster.
+  const bool keeps_roster = roster_revision_ != 0 && !self_.is_draining();
+  if (keeps_roster) {
+    transaction.conditions.push_back({kRosterPrefix + self_.id(), roster_revision_});
+  } else {
+    transaction.puts.push_back({kRosterPrefix + self_.id(), self_.SerializeAsString()});
+  }
   const Result<Revision> revision = co_await environment_.key_value_store.commit(transaction);
   if (revision) has_registered_ = true;
+  if (revision && !keeps_roster) roster_revision_ = *revision;
+  if (keeps_roster && revision.has_error(ErrorCode::kConflict)) {
+    roster_revision_ = 0;
+    co_await publish_record();
+  }
   co_return Unit();
 }
 
 void NodeDirectory::apply_events(const std::vector<WatchEvent>& events) {
   ++version_;
   etcd_replacement_count_ += mirror_.is_replacement();
+  if (mirror_.is_replacement()) self_.clear_first_registration_revision();
   for (const WatchEvent& event : events) {
     const std::string node_id = event.entry.key.substr(kNodePrefix.size());
     std::optional<pb::NodeRecord> record;
@@ -185,6 +197,12 @@ void NodeDirectory::apply_events(const std::vector<WatchEvent>& events) {
       if (record && record->rpc_address() != self_.rpc_address()) {
         log_warning("node id {} is also registered at {}", node_id, record->rpc_address());
       }
+      if (record && record->incarnation() == self_.incarnation() &&
+          self_.first_registration_revision() == 0)
+        self_.set_first_registration_revision(event.entry.revision);
+      // CoordinatorRoles must read the same value on every node.
+      nodes_[node_id].set_first_registration_revision(record ? record->first_registration_revision()
+                                                             : 0);
       registered_record_ = record;
       registered_record_time_ = environment_.scheduler.now();
     } else if (record) {

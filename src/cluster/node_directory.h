@@ -10,7 +10,8 @@ namespace cuckoo::cluster {
 
 /// Counts the additions to kProtocolVersion that a node may use only once the others have them, as
 /// after a rolling upgrade. 1: EventSegment.relayed_batches. 2: MixProposal,
-/// TakeAnnotations.generation_nonces, and songs whose parts are named per addition.
+/// TakeAnnotations.generation_nonces, songs whose parts are named per addition, and
+/// NodeRecord.first_registration_revision.
 inline constexpr uint32_t kProtocolRevision = 2;
 
 /// Keeps this node registered under a lease, and mirrors the registered nodes. A node that loses
@@ -72,6 +73,8 @@ class NodeDirectory {
   /// What etcd holds under this node's id.
   std::optional<pb::NodeRecord> registered_record_;
   Time registered_record_time_;
+  /// Of this node's last write of its roster key.
+  Revision roster_revision_ = 0;
   uint64_t version_ = 0;
   uint64_t etcd_replacement_count_ = 0;
   LeaseId lease_id_ = 0;
