@@ -132,10 +132,12 @@ Future<Status> account_for_history(Environment environment, pb::NodeRecord self)
   }
 }
 
-Detached renew_attestation(EtcdConfirmation& confirmation, std::string rpc_address) {
+Detached renew_attestation(EtcdConfirmation& confirmation, std::string rpc_address,
+                           std::function<bool()> is_writer) {
   const Environment environment = confirmation.get_environment();
   for (;;) {
     co_await environment.scheduler.sleep_for(kAttestationInterval);
+    if (!is_writer()) continue;
     const Result<KeyValue> entry = co_await confirmation.get(kAttestationKey);
     if (!entry || entry->revision == 0) continue;
     // Not the write's own revision, because the write can reach an etcd that has been restored

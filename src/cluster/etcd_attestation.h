@@ -17,8 +17,9 @@ Future<Status> verify_log_index(Environment environment);
 Future<Status> account_for_history(Environment environment, pb::NodeRecord self);
 
 /// Advances the attestation while `confirmation` holds, so that newer nodes can show that too.
-/// `confirmation` must require account_for_history().
-Detached renew_attestation(EtcdConfirmation& confirmation, std::string rpc_address);
+/// `confirmation` must rest on account_for_history(). Skips a renewal unless `is_writer()`.
+Detached renew_attestation(EtcdConfirmation& confirmation, std::string rpc_address,
+                           std::function<bool()> is_writer);
 
 /// Makes this node answer the other nodes' account_for_history().
 void serve_continuity_requests(Environment environment);

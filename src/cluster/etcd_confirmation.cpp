@@ -47,13 +47,16 @@ Detached EtcdConfirmation::run_confirmation() {
 
 Future<Status> EtcdConfirmation::verify_period() {
   const uint64_t period = continuity_.get_period();
+  if (checked_period_ == period && environment_.etcd_guard.is_usable())
+    co_return co_await ask_witnesses_();
   Status status = co_await environment_.etcd_guard.verify_etcd();
   const uint64_t current_period = co_await continuity_.await_period();
   // The witnesses are asked only once the period has its start revision. The caller tries again.
   if (current_period != period) co_return status;
   if (status) status = co_await verify_log_index(environment_);
-  if (status) status = co_await ask_witnesses_();
-  co_return status;
+  if (!status) co_return status;
+  checked_period_ = period;
+  co_return co_await ask_witnesses_();
 }
 
 Future<Result<KeyValue>> EtcdConfirmation::get(std::string key) {

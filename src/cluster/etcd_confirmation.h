@@ -55,6 +55,8 @@ class EtcdConfirmation final : public KeyValueStore {
   EtcdContinuity& continuity_ = environment_.etcd_guard.get_continuity();
   std::function<Future<Status>()> ask_witnesses_;
   std::optional<uint64_t> confirmed_period_;
+  /// The period in which this node's own checks have passed. A further attempt skips them.
+  std::optional<uint64_t> checked_period_;
   /// Not empty while a confirmation runs.
   std::vector<Promise<Status>> waiters_;
 };

@@ -14,6 +14,7 @@
 #include "coordinator/http/cluster_api.h"
 #include "coordinator/http/link_target.h"
 #include "coordinator/http/request_forwarder.h"
+#include "coordinator/index/period_witnesses.h"
 #include "coordinator/rooms/invitation_api.h"
 #include "coordinator/rooms/room_api.h"
 #include "coordinator/sharing/link_api.h"
@@ -53,20 +54,21 @@ class CoordinatorService final : public Coordinator {
                                                         bucket_guard_, *options.archive)
                      : nullptr),
         store_(archive_ ? archive_.get() : replicas_.get()),
-        confirmation_(environment, [this, environment] { return ask_witnesses(environment); }),
+        confirmation_(environment, [this] { return witnesses_.ask_witnesses(); }),
         authenticator_(environment.scheduler, options),
         feed_(environment, directory, {.object_store = bucket_guard_.get_store()}),
         barrier_(environment, cluster::kRoomBarrierKey),
         index_(environment, barrier_),
         roster_(environment, directory, index_),
         indexers_(environment, directory, index_, feed_),
+        witnesses_(environment, directory, indexers_, *store_, confirmation_),
         locator_(environment.scheduler, index_, indexers_),
         monitor_(environment, directory, index_, indexers_),
         creation_keys_(environment),
-        placer_(environment, monitor_, creation_keys_),
-        admission_(environment, creation_keys_, placer_),
+        placer_(environment, directory, monitor_, creation_keys_),
+        admission_(environment, directory, creation_keys_, placer_),
         recovery_(environment, directory, monitor_, index_, placer_, *store_, confirmation_),
-        room_router_(environment, monitor_, locator_, recovery_),
+        room_router_(environment, directory, monitor_, locator_, recovery_),
         room_eraser_(environment, index_, feed_, room_router_),
         take_reader_(environment.scheduler, confirmation_, *store_),
         frame_reader_(*store_, take_reader_),
@@ -119,11 +121,16 @@ class CoordinatorService final : public Coordinator {
     });
     serve_forwarded_requests(indexers_, std::bind_front(&CoordinatorService::handle_request, this));
     cluster::serve_relayed_commits(confirmation_.get_environment(), directory);
-    cluster::renew_attestation(confirmation_, directory.get_self().rpc_address());
+    cluster::renew_attestation(confirmation_, directory.get_self().rpc_address(),
+                               [this] { return !indexers_.is_delegating(); });
   }
 
   Future<http::Response> handle_request(http::Request request) override {
-    const Status status = co_await limiter_.start_request(get_work_class(request));
+    const WorkClass work_class = get_work_class(request);
+    // A request of the first class can be a leave, for whose answer a closing page does not wait.
+    Future<Status> permit = limiter_.start_request(
+        work_class, work_class == WorkClass::kSinging ? nullptr : request.is_abandoned);
+    const Status status = co_await permit;
     if (status) scheduler_.schedule_after(0s, [this] { limiter_.finish_request(); });
     Future<http::Response> reply =
         status ? dispatch_request(std::move(request))
@@ -136,7 +143,7 @@ class CoordinatorService final : public Coordinator {
 
   [[nodiscard]] bool is_ready() const override {
     if (!directory_.is_connected()) return false;
-    if (indexers_.is_delegating()) return indexers_.have_indexers_started();
+    if (indexers_.is_delegating()) return indexers_.have_indexers_started() && monitor_.is_loaded();
     return index_.is_loaded() && feed_.is_loaded() && !barrier_.is_behind() && !feed_.is_behind();
   }
 
@@ -171,12 +178,6 @@ class CoordinatorService final : public Coordinator {
   }
 
  private:
-  Future<Status> ask_witnesses(Environment environment) {
-    const Status status = co_await store_->confirm_etcd();
-    if (!status) co_return status;
-    co_return co_await cluster::account_for_history(environment, directory_.get_self());
-  }
-
   [[nodiscard]] bool is_overloaded() const {
     return limiter_.is_overloaded() || room_router_.is_overloaded();
   }
@@ -221,6 +222,7 @@ class CoordinatorService final : public Coordinator {
   RoomIndex index_;
   NodeRoster roster_;
   IndexerClient indexers_;
+  PeriodWitnesses witnesses_;
   RoomLocator locator_;
   MixerMonitor monitor_;
   CreationKeys creation_keys_;

@@ -5,6 +5,7 @@
 #include "client/api_client/api_client.h"
 #include "client/api_client/control_channel.h"
 #include "coordinator/coordinator.h"
+#include "coordinator/test_counting_store.h"
 #include "coordinator/test_mixer.h"
 #include "harness/simulator/bucket.h"
 
@@ -37,7 +38,7 @@ struct TestCoordinator : TestNode {
       : TestNode(simulation, node_id, pb::NODE_ROLE_COORDINATOR),
         object_store(bucket ? std::make_unique<simulator::BucketClient>(*bucket, node.process)
                             : nullptr),
-        service(create_coordinator(node.get_environment(), directory,
+        service(create_coordinator(counting_store.get_environment(), directory,
                                    {.cluster_secret = {1},
                                     .api_keys = {"old-key", kTestApiKey},
                                     .render_workers = std::move(render_workers),
@@ -49,6 +50,7 @@ struct TestCoordinator : TestNode {
     co_return co_await service->handle_request(std::move(request));
   }
 
+  CountingStore counting_store{node.get_environment()};
   std::unique_ptr<objects::ObjectStore> object_store;
   std::unique_ptr<Coordinator> service;
 };

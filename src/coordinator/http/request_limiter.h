@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <functional>
 
 #include "base/semaphore.h"
 
@@ -30,8 +31,11 @@ class RequestLimiter {
   RequestLimiter(Scheduler& scheduler, size_t max_request_count)
       : scheduler_(scheduler), permits_(scheduler, max_request_count) {}
 
-  /// After success the caller must call finish_request().
-  Future<Status> start_request(WorkClass work_class = WorkClass::kSinging) {
+  /// After success the caller must call finish_request(). A request that has queued for
+  /// kOverloadQueueTimeout fails if `is_abandoned`, which can be null, then returns true.
+  Future<Status> start_request(WorkClass work_class = WorkClass::kSinging,
+                               std::function<bool()> is_abandoned = nullptr) {
+    const Time arrival_time = scheduler_.now();
     const int rank = static_cast<int>(work_class);
     bool has_permit = false;
     if ((work_class != WorkClass::kNewRoom || !has_backlog()) &&
@@ -45,6 +49,11 @@ class RequestLimiter {
       // Shedding empties the queue now and then, which is not the end of the overload.
       for (int index = rank; !has_permit && is_shedding && index < std::ssize(queues_); ++index)
         queues_[index].shedding_end_time = scheduler_.now() + kSheddingHoldTime;
+    }
+    if (has_permit && is_abandoned && scheduler_.now() - arrival_time >= kOverloadQueueTimeout &&
+        is_abandoned()) {
+      finish_request();
+      has_permit = false;
     }
     if (has_permit) co_return Status();
     co_return Error{ErrorCode::kRateLimited,

@@ -29,6 +29,22 @@ IndexerClient::IndexerClient(Environment environment, const cluster::NodeDirecto
   follow_role();
 }
 
+bool IndexerClient::can_delegate() {
+  if (is_delegating() || is_indexer_) return is_delegating();
+  const std::vector<std::string>& addresses = roles_.list_indexers();
+  return addresses.size() == cluster::CoordinatorRoles::kIndexerCount &&
+         std::ranges::count(addresses, directory_.get_self().rpc_address()) == 0;
+}
+
+std::vector<std::string> IndexerClient::list_indexers() {
+  std::vector<std::string> addresses = roles_.list_indexers();
+  if (!addresses.empty()) {
+    const auto selected_index = static_cast<std::ptrdiff_t>(selection_ % addresses.size());
+    std::ranges::rotate(addresses, addresses.begin() + selected_index);
+  }
+  return addresses;
+}
+
 Detached IndexerClient::follow_role() {
   const pb::NodeRecord& self = directory_.get_self();
   while (std::ranges::count(roles_.list_indexers(), self.rpc_address()) == 0) {
@@ -39,6 +55,7 @@ Detached IndexerClient::follow_role() {
                                                              : kRegistrationPollInterval);
   }
   if (has_delegated_) log_info("this coordinator is now an indexer");
+  is_indexer_ = true;
   index_.start_watch();
   feed_.start_watch();
 }

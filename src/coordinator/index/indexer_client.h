@@ -16,6 +16,11 @@ class IndexerClient {
 
   /// True if this coordinator started as no indexer, and has not loaded an index since.
   [[nodiscard]] bool is_delegating() const { return has_delegated_ && !index_.is_loaded(); }
+  /// As is_delegating(), but also true before this coordinator's registration if it will probably
+  /// be no indexer.
+  bool can_delegate();
+  /// Returns the indexers' addresses, the one that call_indexer() uses first.
+  std::vector<std::string> list_indexers();
   /// True once every indexer has been loaded. This process's predecessor may have been
   /// an indexer, whose successor must be loaded before the next coordinator stops.
   [[nodiscard]] bool have_indexers_started() const { return have_indexers_started_; }
@@ -64,6 +69,7 @@ class IndexerClient {
   cluster::CoordinatorRoles roles_;
   uint64_t selection_;
   bool has_delegated_ = false;
+  bool is_indexer_ = false;
   bool have_indexers_started_ = false;
 };
 

@@ -1,6 +1,7 @@
 #include "coordinator/index/room_index.h"
 
 #include <cstring>
+#include <ranges>
 
 #include "base/log.h"
 #include "cluster/keys.h"
@@ -119,6 +120,9 @@ void RoomIndex::apply_change(const cluster::WatchEvent& change, bool is_listing)
   seat_count_ += entry->seat_count;
   entry->primary_id = state.placement().mixers(0).id();
   entry->primary_node_id = state.placement().mixers(0).node_id();
+  entry->standbys.clear();
+  for (const pb::MixerEndpoint& standby : state.placement().mixers() | std::views::drop(1))
+    entry->standbys.emplace_back(standby.id(), standby.node_id());
   entry->changed_at = environment_.scheduler.now();
   const auto& events = changed_record_.recent_events();
   entry->last_event_tick = events.empty() ? 0 : events.rbegin()->tick();

@@ -41,6 +41,8 @@ class RoomIndex {
     uint32_t seat_count = 0;
     uint32_t primary_id = 0;
     std::string primary_node_id;
+    /// The endpoint id and the node id of each.
+    std::vector<std::pair<uint32_t, std::string>> standbys;
     /// When the index learned of `revision`, whose last event was decided at `last_event_tick`.
     Time changed_at;
     Tick last_event_tick = 0;

@@ -17,23 +17,32 @@ RoomLocator::RoomLocator(Scheduler& scheduler, const RoomIndex& index, IndexerCl
       [this](const pb::RoomPrimaryRequest& request) {
         pb::RoomPrimaryList list;
         for (const RoomId room_id : request.room_ids())
-          *list.add_primaries() = find_local_primary(room_id);
+          *list.add_primaries() = find_local_primary(room_id, request.lists_standbys());
         return make_ready_future(Result(std::move(list)));
       });
 }
 
-pb::RoomPrimary RoomLocator::find_local_primary(RoomId room_id) const {
+pb::RoomPrimary RoomLocator::find_local_primary(RoomId room_id, bool lists_standbys) const {
   pb::RoomPrimary primary;
   const auto room = index_.get_rooms().find(room_id);
   if (room == index_.get_rooms().end()) return primary;
   primary.set_revision(room->second.revision);
   primary.set_endpoint_id(room->second.primary_id);
   primary.set_node_id(room->second.primary_node_id);
+  if (lists_standbys) {
+    for (const auto& [endpoint_id, node_id] : room->second.standbys) {
+      pb::RoomPrimary::Standby& standby = *primary.add_standbys();
+      standby.set_endpoint_id(endpoint_id);
+      standby.set_node_id(node_id);
+    }
+  }
   return primary;
 }
 
-Future<pb::RoomPrimary> RoomLocator::find_primary(RoomId room_id) {
-  if (!indexers_.is_delegating()) return make_ready_future(find_local_primary(room_id));
+Future<pb::RoomPrimary> RoomLocator::find_primary(RoomId room_id, bool lists_standbys) {
+  if (!indexers_.is_delegating())
+    return make_ready_future(find_local_primary(room_id, lists_standbys));
+  if (lists_standbys) next_request_.set_lists_standbys(true);
   next_request_.add_room_ids(room_id);
   Future<pb::RoomPrimary> primary = next_promises_.emplace_back().get_future();
   run_lookups();

@@ -11,10 +11,10 @@ class RoomLocator {
 
   /// Resolves with revision 0 if the index lacks the room or does not answer. The result is ready
   /// at once if the index is local.
-  Future<pb::RoomPrimary> find_primary(RoomId room_id);
+  Future<pb::RoomPrimary> find_primary(RoomId room_id, bool lists_standbys);
 
  private:
-  [[nodiscard]] pb::RoomPrimary find_local_primary(RoomId room_id) const;
+  [[nodiscard]] pb::RoomPrimary find_local_primary(RoomId room_id, bool lists_standbys) const;
   /// Lookups that start while a request is unanswered share the next one.
   Detached run_lookups();
   Future<Status> send_lookups(pb::RoomPrimaryRequest request,

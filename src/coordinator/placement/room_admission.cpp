@@ -15,6 +15,8 @@ constexpr Duration kMaxRetriableDelay = 100ms;
 constexpr Duration kCongestionDelay = 350ms;
 /// From then on, the key is read beside the offer, whose conflict would take a whole commit.
 constexpr Duration kKeyLookupDelay = 150ms;
+/// The read takes no token this long before the offer times out, because a refusal needs it.
+constexpr Duration kFinalKeyLookupMargin = 200ms;
 
 Error make_used_key_error() {
   return {ErrorCode::kUnknownOutcome,
@@ -39,7 +41,7 @@ Future<Result<pb::RoomState>> RoomAdmission::admit_room(const pb::RoomSettings& 
                                                         const std::string& idempotency_key,
                                                         Duration elapsed, bool is_overloaded) {
   const Time now = environment_.scheduler.now();
-  if (is_overloaded && !idempotency_key.empty() && !shed_lookup_limit_.try_consume(now)) {
+  if (is_overloaded && !idempotency_key.empty() && !lookup_budget_.try_consume()) {
     return make_ready_future<Result<pb::RoomState>>(
         Error{ErrorCode::kRateLimited,
               "the control plane is overloaded: repeat the request with its Idempotency-Key"});
@@ -93,9 +95,9 @@ Detached RoomAdmission::run_admission(std::shared_ptr<Request> request) {
     shed_request(request, "the request waited too long to be admitted within a second");
     co_return;
   }
-  scheduler.schedule_after(std::min(kKeyLookupDelay, (deadline - start_time) / 2),
-                           [this, request] { return_earlier_room(request); });
+  look_up_slow_request(request, deadline);
   Result<pb::RoomState> state = co_await place_room(request, deadline);
+  if (state) lookup_budget_.record_success(scheduler.now() - start_time);
   // A full cluster refuses a retry before any mixer has looked at its key.
   if (!state && scheduler.now() < deadline) co_await return_earlier_room(request);
   if (state || scheduler.now() - start_time > kCongestionDelay)
@@ -107,6 +109,17 @@ Detached RoomAdmission::run_admission(std::shared_ptr<Request> request) {
   if (is_retriable && scheduler.now() - request->arrival_time > kMaxRetriableDelay)
     state = Error{ErrorCode::kNoCapacity, state.error().message};
   answer_request(*request, std::move(state));
+}
+
+Detached RoomAdmission::look_up_slow_request(std::shared_ptr<Request> request, Time deadline) {
+  Scheduler& scheduler = environment_.scheduler;
+  const Duration delay = std::min(kKeyLookupDelay, (deadline - scheduler.now()) / 2);
+  co_await scheduler.sleep_for(delay);
+  if (!request->offer->has_key_claim() || request->answer.get_future().is_ready()) co_return;
+  const Duration remaining_delay = deadline - kFinalKeyLookupMargin - scheduler.now();
+  if (remaining_delay > 0s && !lookup_budget_.try_consume(delay))
+    co_await scheduler.sleep_for(remaining_delay);
+  co_await return_earlier_room(request);
 }
 
 // An admission that times out still costs several offers, and then the closing of its room. Without

@@ -1,7 +1,6 @@
 #pragma once
 
 #include "base/semaphore.h"
-#include "base/token_bucket.h"
 #include "coordinator/placement/room_placer.h"
 
 namespace cuckoo::coordinator {
@@ -14,11 +13,13 @@ class RoomAdmission {
   /// A room whose creation takes longer to commit is refused.
   static constexpr Duration kPlacementTimeout = 750ms;
 
-  RoomAdmission(Environment environment, CreationKeys& keys, RoomPlacer& placer)
+  RoomAdmission(Environment environment, const cluster::NodeDirectory& directory,
+                CreationKeys& keys, RoomPlacer& placer)
       : environment_(environment),
         keys_(keys),
         placer_(placer),
-        permits_(environment.scheduler, kMaxConcurrentAdmissions) {}
+        permits_(environment.scheduler, kMaxConcurrentAdmissions),
+        lookup_budget_(environment.scheduler, directory, kLookupBudget) {}
 
   /// Resolves within a second of the caller's first attempt, which began `elapsed` ago.
   /// `idempotency_key` can be empty. If `is_overloaded`, only an existing room is returned.
@@ -30,6 +31,9 @@ class RoomAdmission {
   /// Sheds new rooms when etcd slows down.
   static constexpr size_t kMaxConcurrentAdmissions = 64;
   static constexpr size_t kMinConcurrentAdmissions = 4;
+  /// A token is one read of the key of a request that is slow, or is shed in an overload.
+  static constexpr RetryBudget::Options kLookupBudget{
+      .tokens_per_success = 0.1, .cluster_tokens_per_second = 30, .cluster_burst = 600};
 
   struct Request;
 
@@ -39,6 +43,8 @@ class RoomAdmission {
   Detached shed_request(std::shared_ptr<Request> request, const char* reason);
   Detached run_admission(std::shared_ptr<Request> request);
   Future<Result<pb::RoomState>> place_room(std::shared_ptr<Request> request, Time deadline);
+  /// Calls return_earlier_room() while the offer that must end by `deadline` is slow.
+  Detached look_up_slow_request(std::shared_ptr<Request> request, Time deadline);
   /// Answers `request` if another request has created a room with its key.
   Future<> return_earlier_room(std::shared_ptr<Request> request);
 
@@ -46,8 +52,7 @@ class RoomAdmission {
   CreationKeys& keys_;
   RoomPlacer& placer_;
   Semaphore permits_;
-  /// In an overload most requests are shed, and reading the keys of all would overload etcd.
-  TokenBucket shed_lookup_limit_{100, 500};
+  RetryBudget lookup_budget_;
 };
 
 }  // namespace cuckoo::coordinator

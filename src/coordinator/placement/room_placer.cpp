@@ -16,12 +16,16 @@ using MixerPointer = std::shared_ptr<MixerMonitor::Mixer>;
 
 /// An offer that is unanswered for this long stays open, but the next mixer gets one too.
 constexpr Duration kOfferHedgeDelay = 150ms;
+/// How often a search that the budget has denied a hedge asks again.
+constexpr Duration kHedgeRetryInterval = 100ms;
 constexpr Duration kOfferTimeout = 5s;
 constexpr Duration kRecoveryTimeout = 2s;
 /// Offers to mixers that look full, in case seats were freed since the last poll.
 constexpr int kNewRoomOffersToFullMixers = 2;
 /// A recovered room may use the failover reserve, which loads do not show.
 constexpr int kRecoveryOffersToFullMixers = 16;
+/// When all mixers start to refuse at once, a search would otherwise call every one.
+constexpr size_t kMaxOfferCount = 24;
 
 double get_utilization(const MixerMonitor::Mixer& mixer) {
   // The added seat orders empty mixers by capacity, and makes the result infinite for capacity 0.
@@ -156,7 +160,7 @@ class RoomPlacer::Search : public std::enable_shared_from_this<Search> {
     if (is_finished_) return;
     MixerPointer mixer = choose_mixer(true);
     if (!mixer && full_mixer_offer_limit_-- > 0) mixer = choose_mixer(false);
-    if (!mixer) {
+    if (!mixer || offered_mixers_.size() == kMaxOfferCount) {
       if (pending_count_ == 0) finish_search(error_);
       return;
     }
@@ -168,20 +172,36 @@ class RoomPlacer::Search : public std::enable_shared_from_this<Search> {
     mixer->offered_seats += seat_count_;
     ++pending_count_;
     // The delay grows, so that a slow etcd is not answered with many more writes.
-    environment_.scheduler.schedule_after(
-        kOfferHedgeDelay * pending_count_,
-        [weak_search = weak_from_this(), offer_count = offered_mixers_.size()] {
-          const auto search = weak_search.lock();
-          if (search && search->offered_mixers_.size() == offer_count) search->offer_room();
-        });
+    schedule_hedge(kOfferHedgeDelay * pending_count_);
     send_offer_(mixer->node.rpc_address(), room_id_)
         .then([search = shared_from_this(), mixer](Result<pb::RoomState> state) {
           search->handle_reply(*mixer, std::move(state));
         });
   }
 
+  [[nodiscard]] Duration get_age() const { return environment_.scheduler.now() - start_time_; }
+
+  void schedule_hedge(Duration delay) {
+    environment_.scheduler.schedule_after(
+        delay, [weak_search = weak_from_this(), offer_count = offered_mixers_.size()] {
+          const auto search = weak_search.lock();
+          if (search && search->offered_mixers_.size() == offer_count) search->hedge_offer();
+        });
+  }
+
+  void hedge_offer() {
+    if (is_finished_) return;
+    const MixerMonitor::Mixer& mixer = *offered_mixers_.back();
+    const bool is_unreachable = !mixer.load || mixer.is_silent;
+    if (!is_unreachable && !placer_.hedge_budget_.try_consume(get_age()))
+      return schedule_hedge(kHedgeRetryInterval);
+    placer_.monitor_.request_poll(mixer.node.id());
+    offer_room();
+  }
+
   void handle_reply(MixerMonitor::Mixer& mixer, Result<pb::RoomState> state) {
     mixer.offered_seats -= seat_count_;
+    if (state.has_error(ErrorCode::kConflict) && is_finished_ && !is_refused_) return;
     if (state.has_error(ErrorCode::kConflict)) {
       // Another offer succeeded, and its reply may never arrive; or the key is taken.
       read_room_record(environment_.key_value_store, room_id_)
@@ -194,6 +214,7 @@ class RoomPlacer::Search : public std::enable_shared_from_this<Search> {
     }
     --pending_count_;
     if (state) record_admission(mixer, seat_count_);
+    if (state && !is_finished_) placer_.hedge_budget_.record_success(get_age());
     if (state || state.has_error(ErrorCode::kNotFound) ||
         state.has_error(ErrorCode::kInvalidArgument)) {
       return finish_search(std::move(state));
@@ -228,6 +249,7 @@ class RoomPlacer::Search : public std::enable_shared_from_this<Search> {
 
   RoomPlacer& placer_;
   Environment environment_;
+  const Time start_time_ = environment_.scheduler.now();
   RoomId room_id_;
   uint32_t seat_count_;
   bool is_new_;

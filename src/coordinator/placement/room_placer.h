@@ -1,6 +1,7 @@
 #pragma once
 
 #include "coordinator/placement/room_discarder.h"
+#include "coordinator/retry_budget.h"
 
 namespace cuckoo::coordinator {
 
@@ -21,8 +22,12 @@ bool are_free_seats_needed(const MixerMonitor& monitor, uint32_t seat_count);
 /// another whenever one refuses or is slow. Mixers decide, so a stale load only costs an offer.
 class RoomPlacer {
  public:
-  RoomPlacer(Environment environment, MixerMonitor& monitor, CreationKeys& keys)
-      : environment_(environment), monitor_(monitor), discarder_(environment, monitor, keys) {}
+  RoomPlacer(Environment environment, const cluster::NodeDirectory& directory,
+             MixerMonitor& monitor, CreationKeys& keys)
+      : environment_(environment),
+        monitor_(monitor),
+        discarder_(environment, monitor, keys),
+        hedge_budget_(environment.scheduler, directory, kHedgeBudget) {}
 
   /// Resolves by `deadline`. A room that a mixer admits after that is closed again.
   /// `offer` has the settings, the lease, and the key to claim, if any. The placer keeps the id
@@ -36,11 +41,16 @@ class RoomPlacer {
                                              pb::RecoverRoomRequest request);
 
  private:
+  /// A token is one offer beside an unanswered one.
+  static constexpr RetryBudget::Options kHedgeBudget{
+      .tokens_per_success = 0.1, .cluster_tokens_per_second = 30, .cluster_burst = 600};
+
   class Search;
 
   Environment environment_;
   MixerMonitor& monitor_;
   RoomDiscarder discarder_;
+  RetryBudget hedge_budget_;
 };
 
 }  // namespace cuckoo::coordinator

@@ -263,7 +263,7 @@ ApiReply RoomApi::join_room(ApiRequest request) {
     join.mutable_join()->set_is_requested_by_primary(true);
   if (http::get_header(request.http.headers, "token-first") == "true")
     join.mutable_join()->set_requests_token_first(true);
-  Result<pb::JoinGrant> grant = co_await room_router_.join_room(join);
+  Result<pb::JoinGrant> grant = co_await room_router_.join_room(join, request.http.is_abandoned);
   if (!expiry && grant.has_error(ErrorCode::kNotFound)) co_return expiry.error();
   if (!grant) co_return grant.error();
   if (body->protocol_revision() == 0)
@@ -314,7 +314,10 @@ Future<Result<pb::RoomEvent>> RoomApi::submit_command(const ApiRequest& request,
   mixer_request.set_coordinator_unix_ms(to_unix_ms(environment_.scheduler.get_wall_time()));
   *mixer_request.mutable_command() = std::move(command);
   if (request.ticket) *mixer_request.mutable_issuer() = *request.ticket;
-  return room_router_.send_command(std::move(mixer_request));
+  // A page that closes sends its leave without waiting for the answer.
+  const bool is_leave = mixer_request.command().kind() == pb::COMMAND_LEAVE;
+  return room_router_.send_command(std::move(mixer_request),
+                                   is_leave ? nullptr : request.http.is_abandoned);
 }
 
 ApiReply RoomApi::list_events(ApiRequest request) {

@@ -69,6 +69,14 @@ Future<Status> record_etcd_revision(Environment environment) {
   return verify_with_present_stores(environment, request);
 }
 
+Future<Status> confirm_etcd_with_group(Environment environment, RoomId room_id) {
+  const Result<cluster::KeyValue> entry = co_await environment.key_value_store.get(kPlacementKey);
+  if (!entry) co_return entry.error();
+  if (entry->revision == 0) co_return Status();
+  const MapPointer map = parse_placement_map(entry->value);
+  co_return co_await confirm_etcd(environment, map, room_id);
+}
+
 Future<Status> confirm_etcd(Environment environment, const MapPointer& map, RoomId room_id) {
   if (!map) return make_ready_future<Status>(make_no_map_error());
   std::vector<std::string> addresses;

@@ -12,6 +12,8 @@ inline constexpr Duration kWitnessRecordTimeout = 4s;
 Future<Status> confirm_etcd(Environment environment);
 /// Implements StoreClient::record_etcd_revision().
 Future<Status> record_etcd_revision(Environment environment);
+/// Checks etcd against a majority of the replicas of `room_id`, by the map in etcd.
+Future<Status> confirm_etcd_with_group(Environment environment, RoomId room_id);
 /// Implements TakeWriter::confirm_etcd(). `map` can be null.
 Future<Status> confirm_etcd(Environment environment, const MapPointer& map, RoomId room_id);
 
