@@ -13,3 +13,6 @@ A rejoin after the seat's timeout replaced the state without its events, so that
 **What remains.** A client that never gets the play's event, because the room has closed or has had 64 later events, declares the take as empty, as one that was only offline does.
 
 **Tests.** `CaptureLossTest.ASuspensionThatSpansAPlayIsDeclared`, its variants for a pause and an unmute, and `ASuspensionThatSpansAPlayAndTheSeatsTimeoutIsDeclared`.
+The expected failure for the rest is `ASuspensionThatSpansASongAndTheRoomsEndIsDeclared`.
+
+**Wrong guess.** The first tests only suspended the app, which then read the events from its socket's buffer and never needed the grant's. They now cut its network too.

@@ -14,6 +14,7 @@ The app's event cannot be taken back. If no mix of the gap's first tick has arri
 
 **Rejected.** Declaring the positions, so that the stores subtract those after the take's end (not built). It would also cover a client that never hears of the stop, but needs a new field with a quota, and the client would still have to correct its own result.
 
-**What remains.** A run that leaves or is killed before the command arrives keeps its count: it cannot know, and its result says so. A mute whose event is more than 64 events old has no known tick, and lowers no count.
+**What remains.** A run that leaves or is killed before the command arrives keeps its count: it cannot know. Only the rejected design would correct that take. A mute whose event is more than 64 events old has no known tick, and lowers no count.
 
-**Tests.** `CaptureLossTest.AnOutageAfterAStopThatArrivesLateLeavesTheStemComplete`, which was the expected failure, its variants for a pause, a mute and a lost seat, and `ALateStopKeepsTheFramesThatWereMissedBeforeIt`.
+**Tests.** `CaptureLossTest.AnOutageAfterAStopThatArrivesLateLeavesTheStemComplete`, which was the expected failure, its variants for a pause, a mute, a removal and a lost seat, and `ALateStopKeepsTheFramesThatWereMissedBeforeIt`.
+The expected failure for the rest is `AnOfflineSingerWhoLeavesBeforeHearingOfAStopHasACompleteStem`.

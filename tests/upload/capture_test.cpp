@@ -8,6 +8,7 @@
 #include "client/audio_path.h"
 #include "client/callback_clock.h"
 #include "client/spool/spool.h"
+#include "tests/known_issue.h"
 #include "tests/upload/upload_fixture.h"
 
 namespace cuckoo::test {
@@ -179,6 +180,14 @@ class CaptureLossTest : public UploadFixture {
     stop_device_for(duration);
     ana.node.process.resume();
     world.run_for(3s);
+  }
+
+  /// A suspended app would otherwise find the room's events in its socket's buffer.
+  auto disconnect_app() {
+    simulator::Network::HostSet hosts;
+    for (int index = 0; index < 8; ++index)
+      hosts.insert({"mixer-" + std::to_string(index), "coordinator-" + std::to_string(index)});
+    return simulation.network.add_partition({"ana"}, hosts);
   }
 
   /// The device error that the app got before the command arrived must have said so.
@@ -357,12 +366,56 @@ TEST_F(CaptureLossTest, AnOutageAfterAMuteThatArrivesLateLeavesTheStemComplete) 
 }
 
 TEST_F(CaptureLossTest, AStopThatArrivesAfterTheSeatsTimeoutLeavesTheStemComplete) {
+  const auto partition = disconnect_app();
   suspend_app_at([this] { apply_command(pb::COMMAND_STOP); }, 70s);
-  world.run_for(10s);
+  simulation.network.heal_partition(partition);
+  world.run_for(20s);
   ana.leave_room();
   world.run_for(2s);
   take = read_finished_take();
   expect_withdrawn_outage();
+}
+
+TEST_F(CaptureLossTest, AnOutageAfterARemovalThatArrivesLateIsNotDeclared) {
+  suspend_app_at([this] { apply_command(pb::COMMAND_REMOVE, "ana"); }, 4s);
+  world.run_for(10s);
+  apply_command(pb::COMMAND_STOP);
+  take = read_finished_take();
+  EXPECT_EQ(get_participant(take, "ana").declarations(0).missed_frame_count(), 0);
+  EXPECT_EQ(ana.device_errors.size(), 1);
+  EXPECT_TRUE(take.is_complete());
+}
+
+TEST_F(CaptureLossTest, AnOfflineSingerWhoLeavesBeforeHearingOfAStopHasACompleteStem) {
+  const auto partition = disconnect_app();
+  apply_command(pb::COMMAND_STOP);
+  world.run_for(2s);
+  stop_device_for(2s);
+  ana.leave_room();
+  world.run_for(1s);
+  simulation.network.heal_partition(partition);
+  world.run_for(20s);
+  take = read_finished_take();
+  EXPECT_THAT(take.stems(0).holes(), testing::IsEmpty());
+  EXPECT_KNOWN_ISSUE("WRONG-441", EXPECT_TRUE(take.is_complete()));
+}
+
+TEST_F(CaptureLossTest, ASuspensionThatSpansASongAndTheRoomsEndIsDeclared) {
+  apply_command(pb::COMMAND_STOP);
+  world.run_for(3s);
+  const auto partition = disconnect_app();
+  ana.node.process.pause();
+  ana.is_device_running = false;
+  world.run_for(5s);
+  start_take();
+  world.run_for(4s);
+  apply_command(pb::COMMAND_CLOSE);
+  stop_device_for(120s);
+  simulation.network.heal_partition(partition);
+  ana.node.process.resume();
+  world.run_for(20s);
+  take = read_finished_take();
+  EXPECT_KNOWN_ISSUE("WRONG-368", EXPECT_FALSE(take.is_complete()));
 }
 
 TEST_F(CaptureLossTest, ALateStopKeepsTheFramesThatWereMissedBeforeIt) {
@@ -387,14 +440,15 @@ TEST_F(CaptureLossTest, ALateSeekKeepsTheFramesThatWereMissedAfterIt) {
 TEST_F(CaptureLossTest, ASuspensionThatSpansAPlayAndTheSeatsTimeoutIsDeclared) {
   apply_command(pb::COMMAND_STOP);
   world.run_for(3s);
+  const auto partition = disconnect_app();
   ana.node.process.pause();
-  stop_device_for(2s);
   ana.is_device_running = false;
+  world.run_for(2s);
   start_take();
-  stop_device_for(4s);
-  ana.is_device_running = false;
+  world.run_for(4s);
   apply_command(pb::COMMAND_STOP);
   stop_device_for(70s);
+  simulation.network.heal_partition(partition);
   ana.node.process.resume();
   world.run_for(15s);
   ana.leave_room();
