@@ -33,7 +33,7 @@ TEST(SeatCostAdmissionTest, AThreadWhoseSeatsCostMoreThanCalibratedRefusesOnlyNe
   EXPECT_NEAR(singer.heard_stamps.size() - mix_count, 5s / kFrameDuration, 2);
   EXPECT_TRUE(cluster.apply_command(1, make_command(pb::COMMAND_PLAY)));
 
-  run_at_load(25);
+  run_at_load(20);
   EXPECT_TRUE(cluster.create_room(3, 2));
 }
 

@@ -11,8 +11,8 @@ namespace {
 constexpr double kMaxLoad = 0.8;
 /// Wake-ups and empty vector lanes, which do not grow with the seats.
 constexpr double kFixedLoad = 0.12;
-/// A lower load says little about a full thread, and still fits when a failover doubles its seats.
-constexpr double kMinMeasuredLoad = 0.4;
+/// A lower load says little about a full thread.
+constexpr double kMinMeasuredLoad = 0.25;
 
 /// Load beyond this multiple of the calibrated price, as from a flood, does not grow with the
 /// seats.

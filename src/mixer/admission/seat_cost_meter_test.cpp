@@ -40,6 +40,14 @@ TEST_F(SeatCostMeterTest, CostlySeatsLowerTheLimitUntilTheyAreCheapAgain) {
   EXPECT_EQ(run_thread(625, 600ms, 1), kCalibratedSeatLimit);
 }
 
+TEST_F(SeatCostMeterTest, TheLimitFallsBeforeARampFillsHalfOfIt) {
+  // Each seat takes 0.28% of the core, so 243 seats fit.
+  int seat_count = 0;
+  while (run_thread(seat_count, 120ms + seat_count * 2800us, 1) >= 2 * (seat_count + 12))
+    seat_count += 12;
+  EXPECT_EQ(seat_count, 120);
+}
+
 TEST_F(SeatCostMeterTest, ABurstOfTwoSecondsKeepsTheLimit) {
   run_thread(600, 550ms);
   EXPECT_EQ(run_thread(600, 1s, 2), kCalibratedSeatLimit);
