@@ -34,7 +34,9 @@ void SeatCostMeter::add_sample(const Sample& sample) {
 }
 
 int SeatCostMeter::get_seat_limit() const {
-  return std::clamp(std::ranges::max(estimates_), 0, calibrated_seat_limit_);
+  auto estimates = estimates_;
+  std::ranges::sort(estimates);
+  return std::clamp(estimates[estimates.size() / 2], 0, calibrated_seat_limit_);
 }
 
 int SeatCostMeter::estimate_seat_limit(const Sample& first, const Sample& last) const {

@@ -24,7 +24,7 @@ class SeatCostMeter {
 
   /// Call about once a second.
   void add_sample(const Sample& sample);
-  /// At most `calibrated_seat_limit`. It falls only after several costly intervals in a row.
+  /// The median of the latest estimates, and at most `calibrated_seat_limit`.
   [[nodiscard]] int get_seat_limit() const;
 
  private:

@@ -37,7 +37,7 @@ TEST_F(SeatCostMeterTest, CostlySeatsLowerTheLimitUntilTheyAreCheapAgain) {
   EXPECT_NEAR(run_thread(250, 460ms), 500, 1);
   EXPECT_NEAR(run_thread(500, 800ms), 500, 1);
   EXPECT_NEAR(run_thread(625, 970ms), 500, 1);
-  EXPECT_EQ(run_thread(625, 600ms, 1), kCalibratedSeatLimit);
+  EXPECT_EQ(run_thread(625, 600ms, 2), kCalibratedSeatLimit);
 }
 
 TEST_F(SeatCostMeterTest, TheLimitFallsBeforeARampFillsHalfOfIt) {
@@ -48,9 +48,9 @@ TEST_F(SeatCostMeterTest, TheLimitFallsBeforeARampFillsHalfOfIt) {
   EXPECT_EQ(seat_count, 120);
 }
 
-TEST_F(SeatCostMeterTest, ABurstOfTwoSecondsKeepsTheLimit) {
+TEST_F(SeatCostMeterTest, ABurstOfOneSecondKeepsTheLimit) {
   run_thread(600, 550ms);
-  EXPECT_EQ(run_thread(600, 1s, 2), kCalibratedSeatLimit);
+  EXPECT_EQ(run_thread(600, 1s, 1), kCalibratedSeatLimit);
 }
 
 TEST_F(SeatCostMeterTest, AFloodAtAnEmptyThreadLeavesItSeats) {
