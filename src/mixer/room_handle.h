@@ -16,6 +16,7 @@ class RoomHandle {
   void raise_epoch(protocol::Epoch epoch);
   void record_waiting_command(Time timeout_time);
   void set_pending_position(PendingPosition position);
+  AnnouncementGate& get_announcement_gate() { return room_->get_announcement_gate(); }
   void set_fenced(bool is_fenced);
   void discard_unsaved_frames();
   void correct_clock(Time clock_origin);

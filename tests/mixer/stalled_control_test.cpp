@@ -50,6 +50,15 @@ class StalledControlTest : public testing::TestWithParam<int> {
     return longest_tick_count * kFrameDuration;
   }
 
+  /// The shortest time from the announcement of a segment to its start.
+  Duration find_shortest_notice() const {
+    Duration shortest_notice = 1s;
+    for (const auto& [event, notice_period] : singer->events) {
+      if (event.has_segment()) shortest_notice = std::min(shortest_notice, notice_period);
+    }
+    return shortest_notice;
+  }
+
   bool is_mix_arriving() {
     const size_t mix_count = singer->heard_stamps.size();
     cluster.run_for(1s);
@@ -91,6 +100,27 @@ TEST_P(StalledControlTest, MixResumesWithTheControlThreads) {
   for (MixerHost* host : hosts) host->node.process.stall_for(2s);
   cluster.run_for(3s);
   EXPECT_TRUE(is_mix_arriving());
+  EXPECT_EQ(count_wrong_mixes(), 0);
+}
+
+TEST_P(StalledControlTest, SuccessorAnnouncesInTimeIfThePrimaryStallsForLongest) {
+  send_seek();
+  cluster.run_for(GetParam() * 1us);
+  for (MixerHost* host : hosts) host->node.process.stall_for(host == hosts[0] ? 4s : 2s);
+  cluster.run_for(6s);
+  EXPECT_GT(find_shortest_notice(), 200ms);
+  EXPECT_EQ(count_wrong_mixes(), 0);
+  EXPECT_TRUE(is_mix_arriving());
+}
+
+TEST_P(StalledControlTest, SuccessorAnnouncesInTimeAlthoughItsClaimIsSlow) {
+  send_seek();
+  cluster.run_for(GetParam() * 1us);
+  hosts[0]->node.process.pause();
+  cluster.run_for(100ms);
+  cluster.simulation.etcd.set_commit_delay(400ms);
+  cluster.run_for(6s);
+  EXPECT_GT(find_shortest_notice(), 200ms);
   EXPECT_EQ(count_wrong_mixes(), 0);
 }
 

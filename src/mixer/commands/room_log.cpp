@@ -404,7 +404,10 @@ Future<Status> RoomLog::commit_and_announce(ArenaRecord draft) {
       if (is_superseded()) break;
       // This mixer may have been paused while it waited.
       if (!may_announce ||
-          event_scheduler_.get_notice_period(*draft).value_or(kNoticePeriod) < kMinNoticePeriod) {
+          event_scheduler_.get_notice_period(*draft).value_or(kNoticePeriod) < kMinNoticePeriod ||
+          !owner_->try_begin_announcement(
+              draft->state().sequence(),
+              find_tick_after(*draft, draft->fixed_sequence()).value_or(UINT32_MAX))) {
         // The consent would bind a successor to these positions until the rewrite has committed.
         if (may_announce) owner_->get_standbys().withdraw_consent(*draft, *revision);
         event_scheduler_.reschedule_events(draft);

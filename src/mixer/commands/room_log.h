@@ -66,6 +66,9 @@ class RoomLog : public std::enable_shared_from_this<RoomLog> {
     /// No mix from `tick` on may be sent until an event after `sequence` is announced, or until the
     /// next call. UINT32_MAX: no position is pending.
     virtual void on_pending_position_changed(uint32_t sequence, Tick tick) = 0;
+    /// Returns false if the mix thread has told standbys that `tick` has expired. Otherwise it will
+    /// not, and the events up to `sequence`, whose first position that is, must be announced.
+    virtual bool try_begin_announcement(uint32_t sequence, Tick tick) = 0;
     /// Another mixer has claimed the record with a higher epoch.
     virtual void on_replaced(const pb::Placement& placement) = 0;
     /// The record was never written, or this mixer has no part in the room.

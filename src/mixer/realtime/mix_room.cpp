@@ -80,8 +80,12 @@ void MixRoom::set_health(Time now, protocol::Health as_primary, protocol::Health
 }
 
 RoomSnapshot MixRoom::take_snapshot(Time now) const {
-  RoomSnapshot snapshot{room_.ownership.get_epoch(), room_.ownership.to_local_time(RoomTime()),
-                        room_.schedule.get_deadline(), room_.ownership.get_beacon_silence(now),
+  RoomSnapshot snapshot{room_.ownership.get_epoch(),
+                        expired_position_,
+                        expiry_epoch_,
+                        room_.ownership.to_local_time(RoomTime()),
+                        room_.schedule.get_deadline(),
+                        room_.ownership.get_beacon_silence(now),
                         room_.ownership.get_empty_room_health()};
   for (const size_t index : room_.announced.get_occupied_seats()) {
     RoomSnapshot::Seat& result = snapshot.seats[index];
@@ -117,6 +121,9 @@ void MixRoom::receive_beacon(Time arrival_time, const RoomBeacon& beacon) {
   if (!room_.ownership.follow_beacon(arrival_time, beacon, room_.get_view())) return;
   room_.schedule.inherit_deadline(beacon.deadline);
   room_.hold.set_reported_position(beacon.held_position);
+  if (!beacon.expired_position.is_set()) return;
+  expired_position_ = beacon.expired_position;
+  expiry_epoch_ = beacon.epoch;
 }
 
 void MixRoom::set_pending_position(Time now, PendingPosition position) {

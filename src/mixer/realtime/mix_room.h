@@ -27,6 +27,8 @@ class MixRoom {
   /// A standby must have been healthy for longer than a primary, so that rooms do not flap.
   void set_health(Time now, protocol::Health as_primary, protocol::Health as_standby);
   void set_pending_position(Time now, PendingPosition position);
+  /// The control thread may use it at any time.
+  AnnouncementGate& get_announcement_gate() { return room_.hold.get_gate(); }
   RoomOwnership& get_ownership() { return room_.ownership; }
   [[nodiscard]] RoomSnapshot take_snapshot(Time now) const;
   /// True if that run of the seat's member has no session, without which its frames are not used.
@@ -92,6 +94,9 @@ class MixRoom {
   TickMixer tick_mixer_;
   RoomContext room_;
   HelloFilter hello_filter_;
+  /// As in RoomSnapshot.
+  PendingPosition expired_position_;
+  protocol::Epoch expiry_epoch_ = 0;
 };
 
 }  // namespace cuckoo::mixer

@@ -15,6 +15,8 @@ constexpr uint8_t kMaxUnansweredCount = 1s / kHeartbeatInterval;
 constexpr size_t kHeartbeatNonceBytes = 12;
 /// A datagram's counter is its heartbeat's number times this, plus its index in that heartbeat.
 constexpr uint64_t kMaxHeartbeatParts = 64;
+/// Added to a beacon's index for its expired position. Earlier mixers ignore an index of no beacon.
+constexpr uint8_t kExpiryIndexOffset = 128;
 
 void transfer_batch(auto& wire, auto& batch) {
   wire.transfer_count(batch.count, batch.beacons.size());
@@ -31,20 +33,26 @@ void write_held_positions(protocol::WireWriter& writer, const BeaconBatch& batch
   for (uint8_t index = 0; index < batch.count; ++index) {
     const PendingPosition& position = batch.beacons[index].held_position;
     if (position.is_set()) writer.transfer(index, position.sequence, position.tick);
+    const PendingPosition& expiry = batch.beacons[index].expired_position;
+    const auto expiry_index = static_cast<uint8_t>(index + kExpiryIndexOffset);
+    if (expiry.is_set()) writer.transfer(expiry_index, expiry.sequence, expiry.tick);
   }
 }
 
 void read_held_positions(protocol::WireReader& reader, BeaconBatch& batch) {
-  for (RoomBeacon& beacon : std::span(batch.beacons).first(batch.count)) beacon.held_position = {};
+  for (RoomBeacon& beacon : std::span(batch.beacons).first(batch.count))
+    beacon.held_position = beacon.expired_position = {};
   while (reader.is_valid() && !reader.get_remaining().empty()) {
     uint8_t index = 0;
     PendingPosition position;
     reader.transfer(index, position.sequence, position.tick);
-    if (reader.is_valid() && index < batch.count) batch.beacons[index].held_position = position;
+    if (!reader.is_valid() || index % kExpiryIndexOffset >= batch.count) continue;
+    RoomBeacon& beacon = batch.beacons[index % kExpiryIndexOffset];
+    (index < kExpiryIndexOffset ? beacon.held_position : beacon.expired_position) = position;
   }
 }
 
-/// A held position takes the space of one more beacon.
+/// A held position and its expiry take the space of one more beacon.
 size_t count_slots(const RoomBeacon& beacon) { return beacon.held_position.is_set() ? 2 : 1; }
 
 }  // namespace

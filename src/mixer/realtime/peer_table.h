@@ -26,6 +26,8 @@ struct RoomBeacon {
   /// this rank.
   protocol::HealthRank health = protocol::HealthRank::kDraining;
   PendingPosition held_position;
+  /// As PositionHold::get_expired_position(). Set only together with `held_position`.
+  PendingPosition expired_position;
 };
 
 struct BeaconBatch {

@@ -230,8 +230,9 @@ void RoomOwnership::queue_beacons(Time now, const RoomView& view, Duration deadl
       hold.is_overdue() ? std::min(primary_health_, get_stalled_health({}, true).get_rank())
                         : primary_health_;
   for (const RoomView::Mixer& mixer : view.mixers) {
-    context_.peers.queue_beacon(mixer.id, {room_id_, epoch_, to_room_time(now), deadline,
-                                           empty_room_health_, health, hold.get_held_position()});
+    context_.peers.queue_beacon(
+        mixer.id, {room_id_, epoch_, to_room_time(now), deadline, empty_room_health_, health,
+                   hold.get_held_position(), hold.get_expired_position()});
   }
   is_beacon_urgent_ = false;
 }

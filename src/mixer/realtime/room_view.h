@@ -6,6 +6,7 @@
 #include "base/datagram.h"
 #include "base/ids.h"
 #include "base/timeline.h"
+#include "mixer/realtime/position_hold.h"
 #include "protocol/announcement_log.h"
 #include "protocol/capture_permit.h"
 #include "protocol/media_packets.h"
@@ -85,6 +86,9 @@ struct RoomSnapshot {
   }
 
   protocol::Epoch epoch = 0;
+  /// The last expired position that a beacon has reported, and the epoch of that beacon.
+  PendingPosition expired_position;
+  protocol::Epoch expiry_epoch = 0;
   /// The local time at room time 0.
   Time clock_origin;
   Duration deadline{};

@@ -55,6 +55,8 @@ void HostedRoom::shrink_table_seats() {
 void HostedRoom::record_snapshot(const RoomSnapshot& snapshot) {
   snapshot_ = snapshot;
   snapshot_time_ = get_room_time();
+  if (const PendingPosition expired = snapshot.expired_position; expired.is_set())
+    log_->get_ledger().record_resignation({snapshot.expiry_epoch, expired.sequence, expired.tick});
   if (!is_removed_) set_epoch(snapshot_.epoch);
 }
 

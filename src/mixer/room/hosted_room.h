@@ -71,6 +71,9 @@ class HostedRoom : public RoomLog::Owner, public std::enable_shared_from_this<Ho
   void on_pending_position_changed(uint32_t sequence, Tick tick) final {
     handle_.set_pending_position({sequence, tick});
   }
+  bool try_begin_announcement(uint32_t sequence, Tick tick) final {
+    return handle_.get_announcement_gate().try_announce(sequence, tick);
+  }
   void adopt_announcements(ByteSpan bytes);
 
   MixerContext& context_;
