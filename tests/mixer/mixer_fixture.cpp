@@ -194,6 +194,10 @@ void TestSinger::delay_datagram(ByteSpan datagram, const std::function<void(Byte
 }
 
 Future<Result<pb::JoinGrant>> DirectControlChannel::join_room(pb::JoinRequest join) {
+  if (cluster_.join_error_code) {
+    ++cluster_.failed_join_count;
+    co_return Error{*cluster_.join_error_code, "the test fails every join"};
+  }
   pb::RoomJoinRequest request;
   *request.mutable_claims() = claims_;
   instance_id_ = join.instance_id();

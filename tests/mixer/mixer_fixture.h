@@ -167,6 +167,9 @@ class MixerCluster {
   size_t mix_thread_allocation_count = 0;
   /// If set, joins are sent from this node instead of the singer's.
   simulator::Node* join_caller = nullptr;
+  /// If set, every join fails with this code, and is counted.
+  std::optional<ErrorCode> join_error_code;
+  size_t failed_join_count = 0;
   std::deque<MixerHost> mixers;
 
  private:

@@ -229,6 +229,23 @@ TEST_F(SingingRoom, CommandWhileEveryMixerLacksCpu) {
   EXPECT_TRUE(cluster.simulation.world.wait_for(std::move(reply)));
 }
 
+TEST_F(SingingRoom, MembersRejoinLessOftenWhileServersAreOverloaded) {
+  for (MixerHost& host : cluster.mixers) host.node.process.pause();
+  const auto count_joins = [this](ErrorCode code) {
+    cluster.join_error_code = code;
+    cluster.run_for(15s);
+    cluster.failed_join_count = 0;
+    cluster.run_for(60s);
+    return cluster.failed_join_count;
+  };
+  const size_t outage_join_count = count_joins(ErrorCode::kUnavailable);
+  for (const ErrorCode code : {ErrorCode::kRateLimited, ErrorCode::kUnknownOutcome}) {
+    const size_t join_count = count_joins(code);
+    EXPECT_GT(join_count, 0);
+    EXPECT_LT(join_count, outage_join_count / 3);
+  }
+}
+
 TEST_F(SingingRoom, SeekIsReportedAsLateIfAllMixersDieBeforeItsAnnouncement) {
   const pb::Placement placement = cluster.read_record(kRoom).state().placement();
   const std::string spare_node_id = get_unplaced_node_id();
@@ -245,7 +262,7 @@ TEST_F(SingingRoom, SeekIsReportedAsLateIfAllMixersDieBeforeItsAnnouncement) {
   std::erase_if(first->events, [](const auto& entry) { return !entry.first.has_segment(); });
   ASSERT_EQ(first->events.size(), 1);
   const auto& [seek, notice_period] = first->events[0];
-  ASSERT_LT(notice_period, 0ms);
+  EXPECT_KNOWN_ISSUE("WRONG-25", EXPECT_GT(notice_period, 0ms));
   // The play at the start of the test was in time.
   ASSERT_EQ(first->reported_lateness.size(), 1);
   EXPECT_LT(abs(first->reported_lateness.at(seek.sequence()) + notice_period), kFrameDuration);
@@ -427,7 +444,7 @@ TEST_F(SingingRoom, SeekIsReportedAsLateIfThePrimaryDiesAfterTheConsent) {
   std::erase_if(first->events, [](const auto& entry) { return !entry.first.has_segment(); });
   ASSERT_EQ(first->events.size(), 1);
   const auto& [seek, notice_period] = first->events[0];
-  ASSERT_LT(notice_period, 0ms);
+  EXPECT_KNOWN_ISSUE("WRONG-25", EXPECT_GT(notice_period, 0ms));
   EXPECT_LT(abs(first->reported_lateness.at(seek.sequence()) + notice_period), kFrameDuration);
 }
 

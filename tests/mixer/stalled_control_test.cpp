@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 
 #include "protocol/room_state.h"
+#include "tests/known_issue.h"
 #include "tests/mixer/mixer_fixture.h"
 
 namespace cuckoo::test {
@@ -59,6 +60,15 @@ class StalledControlTest : public testing::TestWithParam<int> {
     return shortest_notice;
   }
 
+  void place_room_again() {
+    const auto successor = std::ranges::find_if(
+        cluster.mixers, [this](MixerHost& host) { return std::ranges::count(hosts, &host) == 0; });
+    const pb::RecoverRoomRequest request = cluster.make_recovery_request(kRoomId);
+    ASSERT_TRUE(
+        cluster.simulation.world.wait_for(cluster.get_backend().transport.call<pb::RoomState>(
+            successor->node.process.get_host(), request, 1s)));
+  }
+
   bool is_mix_arriving() {
     const size_t mix_count = singer->heard_stamps.size();
     cluster.run_for(1s);
@@ -85,11 +95,7 @@ TEST_P(StalledControlTest, NoMixerMixesTheEndedSegmentUntilTheRoomIsPlacedAgain)
   cluster.run_for(GetParam() * 1us);
   for (MixerHost* host : hosts) host->node.process.pause();
   cluster.run_for(6s);
-  const auto successor = std::ranges::find_if(
-      cluster.mixers, [this](MixerHost& host) { return std::ranges::count(hosts, &host) == 0; });
-  const pb::RecoverRoomRequest request = cluster.make_recovery_request(kRoomId);
-  ASSERT_TRUE(cluster.simulation.world.wait_for(cluster.get_backend().transport.call<pb::RoomState>(
-      successor->node.process.get_host(), request, 1s)));
+  place_room_again();
   cluster.run_for(1s);
   EXPECT_EQ(count_wrong_mixes(), 0);
 }
@@ -140,6 +146,19 @@ TEST_P(StalledControlTest, SuccessorWithoutEtcdMixesOn) {
   for (const size_t index : {0, 1, 2}) cluster.simulation.etcd.get_member(index).pause();
   cluster.run_for(3s);
   EXPECT_TRUE(is_mix_arriving());
+}
+
+TEST_F(StalledControlTest, MixerThatPlacesTheRoomAgainKeepsACommittedPosition) {
+  const uint32_t sequence = cluster.read_record(kRoomId).state().sequence();
+  send_seek();
+  const cluster::Revision revision = cluster.simulation.etcd.get_key_space().get_revision();
+  while (cluster.simulation.etcd.get_key_space().get_revision() == revision) cluster.run_for(20us);
+  for (MixerHost* host : hosts) host->node.process.pause();
+  cluster.run_for(6s);
+  ASSERT_GT(cluster.read_record(kRoomId).state().sequence(), sequence);
+  place_room_again();
+  cluster.run_for(5s);
+  EXPECT_KNOWN_ISSUE("WRONG-229", EXPECT_GT(find_shortest_notice(), 0ms));
 }
 
 INSTANTIATE_TEST_SUITE_P(DelaysInMicroseconds, StalledControlTest, testing::Range(400, 4000, 200));

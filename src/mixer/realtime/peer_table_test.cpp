@@ -46,6 +46,17 @@ class PeerTableTest : public testing::Test, public DatagramSender {
   Datagrams sent_datagrams;
 };
 
+TEST_F(PeerTableTest, AHeartbeatFromTheBacklogOfAStallDoesNotMakeItsSenderSilent) {
+  const Time stall_start(1h);
+  const Time stall_end = stall_start + 2s;
+  BeaconBatch batch;
+  receiver.record_poll(stall_start);
+  receiver.record_poll(stall_end);
+  ASSERT_TRUE(receiver.receive_heartbeat(stall_start + 50ms, send_heartbeat(0).front(), batch));
+  EXPECT_EQ(receiver.get_silence(stall_end + 1ms, 1), 1ms);
+  EXPECT_EQ(receiver.get_last_stall(1).end_time, stall_end);
+}
+
 TEST_F(PeerTableTest, HeartbeatCarriesAnyNumberOfBeacons) {
   for (const RoomId room_count : {0, 38, 39, 5000})
     EXPECT_EQ(receive_beacons(send_heartbeat(room_count)), room_count);
@@ -57,15 +68,22 @@ TEST_F(PeerTableTest, BeaconsCarryTheirHeldPositions) {
     const auto number = static_cast<uint32_t>(room_id);
     return room_id % 3 == 0 ? PendingPosition() : PendingPosition{number, 2 * number};
   };
+  const auto get_expiry = [&](RoomId room_id) {
+    return room_id % 3 == 1 ? get_position(room_id + 1) : PendingPosition();
+  };
   for (RoomId room_id = 1; room_id <= 200; ++room_id)
-    sender.queue_beacon(2, {.room_id = room_id, .held_position = get_position(room_id)});
+    sender.queue_beacon(2, {.room_id = room_id,
+                            .held_position = get_position(room_id),
+                            .expired_position = get_expiry(room_id)});
   sender.send_heartbeats(false);
   size_t beacon_count = 0;
   BeaconBatch batch;
   for (const std::vector<uint8_t>& datagram : sent_datagrams) {
     ASSERT_TRUE(receiver.receive_heartbeat(Time(), datagram, batch));
-    for (const RoomBeacon& beacon : std::span(batch.beacons).first(batch.count))
+    for (const RoomBeacon& beacon : std::span(batch.beacons).first(batch.count)) {
       EXPECT_EQ(beacon.held_position, get_position(beacon.room_id));
+      EXPECT_EQ(beacon.expired_position, get_expiry(beacon.room_id));
+    }
     beacon_count += batch.count;
   }
   EXPECT_EQ(beacon_count, 200);

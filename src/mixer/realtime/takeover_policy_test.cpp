@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "mixer/realtime/failover_timing.h"
+#include "mixer/realtime/tenure_history.h"
 
 namespace cuckoo::mixer {
 namespace {
@@ -98,6 +99,53 @@ TEST_F(StandbyPolicyTest, AnOverloadedStandbyBacksUpOnlyAPrimaryThatStaysSilent)
   EXPECT_EQ(choose_after(3, kAlarm, 200ms), kWatch);
   standby_.primary_silence = 150ms;
   EXPECT_EQ(choose_after(3, kAlarm, 100ms), kBackUp);
+}
+
+TEST_F(StandbyPolicyTest, AlarmsFromAStallCountOnlyOnceMembersCouldHaveHeardThePrimaryAgain) {
+  standby_.primary_stall = {Time(1h - 70ms), Time(1h + 100ms)};
+  EXPECT_EQ(choose_after(3, kConfirmedAlarm, 160ms), kWatch);
+  EXPECT_EQ(choose_after(3, kConfirmedAlarm, 180ms), kBackUp);
+  standby_.primary_silence = 40ms;
+  EXPECT_EQ(choose_after(3, kConfirmedAlarm, 160ms), kBackUp) << "the primary is silent again";
+}
+
+TEST_F(StandbyPolicyTest, AlarmsAboutAnOverloadedPrimaryChangeNoOwner) {
+  standby_.is_primary_overloaded = true;
+  EXPECT_EQ(choose_after(3, kConfirmedAlarm, 30s), kBackUp);
+}
+
+TEST_F(StandbyPolicyTest, ABackoffDelaysEveryMoveButADrainAndNoBackup) {
+  standby_.backoff_level = 2;
+  EXPECT_EQ(choose_after(3, kAlarm, 0ms), kBackUp);
+  EXPECT_EQ(choose_after(3, kConfirmedAlarm, 8s), kBackUp);
+  EXPECT_EQ(choose_after(3, kConfirmedAlarm, 9s), kTakeOver);
+  const protocol::UplinkPacket report =
+      make_report(protocol::Health{.has_lost_stores = true}.get_rank());
+  EXPECT_EQ(choose_after(3, report, 7s), kWatch);
+  EXPECT_EQ(choose_after(3, report, 9s), kHandOver);
+  EXPECT_EQ(choose_after(3, make_report(HealthRank::kDraining), 120ms), kHandOver);
+  standby_.backoff_level = 100;
+  standby_.primary_silence = 1100ms;
+  EXPECT_EQ(choose_after(3, kConfirmedAlarm, 1s), kBackUp);
+  standby_.primary_silence = 1140ms;
+  EXPECT_EQ(choose_after(3, kConfirmedAlarm, 1s), kTakeOver);
+}
+
+TEST(TenureHistoryTest, CountsConsecutiveShortTenuresThatEndedAgainstTheMixersWill) {
+  TenureHistory history;
+  Time now(1h);
+  const auto hold_room = [&](Duration tenure, bool is_loss_voluntary) {
+    history.record_takeover(now += 5s);
+    history.record_loss(now += tenure, is_loss_voluntary);
+    return history.get_failure_count(now);
+  };
+  history.record_loss(now, false);
+  EXPECT_EQ(history.get_failure_count(now), 0) << "the room's first primary took it from nobody";
+  EXPECT_EQ(hold_room(2s, true), 0);
+  EXPECT_EQ(hold_room(2s, false), 1);
+  EXPECT_EQ(hold_room(20s, false), 2);
+  EXPECT_EQ(history.get_failure_count(now + 1min), 0);
+  EXPECT_EQ(hold_room(40s, false), 0);
 }
 
 TEST_F(StandbyPolicyTest, ADrainWarmsUpAndWaitsALimitedTimeForTheLastMember) {
