@@ -157,11 +157,13 @@ TEST_F(StalledControlTest, MixerThatPlacesTheRoomAgainKeepsACommittedPosition) {
   cluster.run_for(6s);
   ASSERT_GT(cluster.read_record(kRoomId).state().sequence(), sequence);
   place_room_again();
+  for (MixerHost* host : hosts) host->node.process.resume();
   cluster.run_for(5s);
+  EXPECT_EQ(count_wrong_mixes(), 0);
   EXPECT_KNOWN_ISSUE("WRONG-229", EXPECT_GT(find_shortest_notice(), 0ms));
 }
 
-INSTANTIATE_TEST_SUITE_P(DelaysInMicroseconds, StalledControlTest, testing::Range(400, 4000, 200));
+INSTANTIATE_TEST_SUITE_P(DelaysInMicroseconds, StalledControlTest, testing::Range(400, 4800, 200));
 
 }  // namespace
 }  // namespace cuckoo::test
