@@ -23,3 +23,18 @@ A former primary can send a few mixes after its successor's later command, until
 **Cost.** One more task for the mix thread per position. A control thread that stalls for about 350 ms during a command has that room handed over. Heartbeats have 9 more bytes per held room, after the beacons, where earlier mixers ignore them.
 
 **Tests.** `StalledControlTest` stalls control threads at 18 moments of a seek. `PeerTableTest.BeaconsCarryTheirHeldPositions`.
+
+## The mix thread resigns the position
+
+The third option above is now built, because its race can be decided. `AnnouncementGate` is one atomic word with the announced sequence and the expired tick.
+The control thread changes it just before it announces, and the mix thread when a position becomes overdue. Whichever is second fails.
+An expired position goes to the standbys in the beacons, and their ledgers treat it like the control thread's own report of an expiry, which the Spin model covers.
+So a successor moves the position whenever the primary's mix thread runs, however long the three control threads stall. Without this, the two new cases of `StalledControlTest` announced a seek 0.3 and 1.4 s late.
+
+The starvation itself had a cause too: a mix thread that lost half of its time to the host left its control thread none ([shared-stalls.md](../shared-stalls.md)).
+
+**Cost.** One compare-and-swap for each announced position, and 9 more bytes of heartbeat for each expired one, which earlier mixers ignore.
+
+**Still open.** A mixer that places the room again has no beacon and no earlier record, so it keeps the position: `StalledControlTest.MixerThatPlacesTheRoomAgainKeepsACommittedPosition` is an expected failure.
+
+**Tests.** `PositionHoldTest`, `StalledControlTest.SuccessorAnnouncesInTimeIfThePrimaryStallsForLongest` and `SuccessorAnnouncesInTimeAlthoughItsClaimIsSlow`.

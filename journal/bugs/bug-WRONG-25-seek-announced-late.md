@@ -44,3 +44,9 @@ a resignation with a tick for a whole one. It costs two requests for each write 
 
 **Outcome.** A limit, which the member is now told of. The session compares each new segment with its room clock, logs a warning, and libcuckoo raises `CUCKOO_EVENT_LATE_COMMAND` with the position at which the member joins in.
 The notice period is documented as conditional. The expected failure became `SingingRoom.SeekIsReportedAsLateIfAllMixersDieBeforeItsAnnouncement`.
+
+**One more option, not built.** The last standby's consent could be the commit point, with that standby announcing the position itself, and without a claim.
+That closes the window after the consent. But a primary whose request for consent times out could then never move the position, because the standby may have announced it.
+A dead standby and a slow etcd would make a seek late, which is far likelier than a crash in a window of about a millisecond.
+
+The promise is unconditional, so both `SeekIsReportedAsLate` tests are expected failures again. They still check the report.

@@ -1,0 +1,14 @@
+# MISS-297: a stall of all mixers costs several times its length
+
+**Found by.** A tester who ran full clusters on a busy host.
+
+**Symptom.** A stall of 150 ms gave a gap of 331 ms. Without a fault, one cluster had 804 false takeovers, gaps of 6 s, commands of 9 s and late announcements.
+
+**Cause.** After a stall, every standby answered and relayed the alarms in its backlog, and backed up primaries that were running again, while it mixed ticks that nobody could play.
+That overloaded all of them. A mix thread whose time the host took also left none to its control thread.
+
+**Fix and cost.** [shared-stalls.md](../shared-stalls.md) has the rules, the measurements and the wrong guesses.
+
+**Tests.** `SharedStallTest`, `SlowFullMixersTest`, and the cases of `StandbyPolicyTest` and `PeerTableTest` on stalls.
+
+**What remains.** A mixer with less CPU time than its rooms need conceals a share of every room's audio ([MISS-37](bug-MISS-37-slow-mixers.md)). The crash on a busy host, with its gap of 340 ms, was not repeated.

@@ -1,0 +1,59 @@
+# Stalls that all mixers share
+
+## Problem
+
+On a busy host, a full cluster collapsed without a fault: 804 false takeovers, gaps of 6 s and commands of 9 s. A scripted pause of 150 ms gave a gap of 331 ms.
+The simulator showed neither. Its mixers had free CPU time, and under `slow_cpu` they handled each datagram at once, so a stall left no backlog.
+
+## Reproduction
+
+Two changes made it repeat. A simulated mix thread under `slow_cpu` now has the real one's socket queue and receive loop. And the workload holds every thread at 65% with `slow_cpu` before the stall begins.
+A pause of 90 ms then gave a gap of 510 ms. On real processes, `steal_cpu` at 0.5 gave commands of 5 to 7 s.
+
+## Causes
+
+| Cause | Change |
+|---|---|
+| The backlog holds several alarm packets of each member. Both standbys answered and relayed each, at about the cost of a mix apiece | A standby that is behind relays nothing, and answers a member once in 250 ms |
+| Alarms outlast the stall by a round trip. Each standby saw an alarmed majority and backed the room up, which doubled all mixing | Alarms that began in the primary's or the standby's stall count only once the member could have heard the primary again |
+| Ticks up to 100 ms late were mixed, although hardly any member plays one that is 40 ms late. At 65% load, catching up takes twice as long as the backlog, and that counted as an overload | The limit follows the members' reported playout delays |
+| A heartbeat from the backlog set the peer's last time back to its arrival, which undid the discount of the thread's own stall | A heartbeat counts from the last poll at the earliest |
+| A standby stopped reporting an overload whenever it caught up, and clients then streamed to it again | The report outlasts the overload. Clients send such a standby no frames, also after an alarm |
+| The forced sleep of a saturated real-time thread needed 85% of a core's time, so it never applied when the host took half. The control and writer threads starved | Saturation is the lack of sleep alone, and the thread also yields |
+| A sick standby took back the rooms that had left it, every second or two (measured on 33 machines) | A backoff by failed tenures and lack of CPU time |
+
+## Results
+
+Simulated: three mixers of 240 seats at 65%, 470 singers, one run each. Distant links have 70 ms each way.
+
+| Fault on all mixers | Longest gap before; after, ms | Concealed during the fault before; after, % | Changes of primary before; after |
+|---|---|---|---|
+| Pause of 90 ms | 510; 140 | | 0; 0 |
+| Pause of 150 ms | 660; 250 | | 0; 0 |
+| The same, distant links | 865; 210 | | 0; 0 |
+| Pause of 500 ms | 730; 585 | | 0; 0 |
+| Pause of 2 s | 2,259; 2,083 | | 0; 0 |
+| Half of the time stolen | 585; 290 | 31 to 71; 30 to 46 | 0; 0 |
+| The same, distant links | 2,327; 315 | 76 to 92; 30 to 49 | 2; 0 |
+| Twice the cost per datagram | 295; 180 | 28; 28 | 0; 0 |
+| Four times the cost | 10,510; 1,079 | 100; 72 to 86 | 0; 0 |
+| 30% stolen, and staggered pauses of 350 ms | 880; 600 | | 83; 0 |
+
+The backoff alone took the last row's changes from 49 to 0. The other changes of the mix thread were simulated only together.
+With five mixers at 60%, a crash, a freeze or a cut from the clients gave the same gaps before and after: 105 to 130 ms, and 185 to 200 on distant links.
+
+On real processes with 585 singers, pauses of 0.15, 0.5 and 2 s gave gaps of 220, 584 and 2,070 ms (measured, one run).
+
+## Options that were not built
+
+| Option | Why |
+|---|---|
+| A longer forced sleep, such as 25% | It is wasted when the other threads run elsewhere, and a thread at 80% load that once saturated would stay overloaded. A yield returns at once if nobody waits |
+| A longer ownership timeout for every standby | Commands and saves of a really dead primary would wait for it. Only a standby with a reason to doubt itself waits longer |
+| Silence whole rooms in an overload, so that the others are perfect | A third of the rooms would have gaps as long as the overload |
+| A larger socket buffer | The newest frames are dropped when it is full, which costs a tick or two after a long stall. A longer backlog would cost as much to read |
+
+## What remains
+
+- One mixer whose link queues for up to 200 or 480 ms harms no room of another primary. But most of its own rooms stay, with most of their audio concealed, because clients take the delay for their own congestion. Its saves fall behind for as long as that lasts (simulated).
+- A healthy standby still takes a room from a primary that stalls for over 280 ms. That cannot be told from a freeze.
