@@ -1,5 +1,6 @@
 #include "harness/simulated_testbed/simulated_cluster.h"
 
+#include "cluster/commit_relay.h"
 #include "coordinator/coordinator.h"
 #include "harness/load/fault_injector.h"
 #include "harness/load/stolen_cpu.h"
@@ -50,11 +51,23 @@ void stream_audio_body(http::Request& request) {
 }  // namespace
 
 struct SimulatedCluster::Server {
-  Server(Simulation& simulation, const pb::NodeRecord& record)
-      : node(simulation, record.id()), directory(node.get_environment(), record) {}
+  Server(Simulation& simulation, const pb::NodeRecord& record, double min_relayed_write_rate)
+      : node(simulation, record.id()),
+        directory(node.get_environment(), record),
+        relaying_store(node.get_environment(), directory, min_relayed_write_rate) {
+    const bool is_coordinator = record.role() == pb::NODE_ROLE_COORDINATOR;
+    node.etcd_client.enable_batching(
+        is_coordinator ? cluster::CommitBatcher::kCoordinatorLinger : 0s,
+        [this] { return directory.get_nodes().size(); });
+  }
+
+  Environment get_environment() {
+    return {node.process, node.random, node.transport, relaying_store, node.key_value_store};
+  }
 
   Node node;
   cluster::NodeDirectory directory;
+  cluster::RelayingStore relaying_store;
   std::deque<MixThread> mix_threads;
   std::unique_ptr<mixer::Mixer> mixer;
   std::unique_ptr<store::ChunkStore> chunk_store;
@@ -69,7 +82,11 @@ SimulatedCluster::SimulatedCluster(Simulation& simulation, workload::ClusterSpec
       spec_(std::move(spec)),
       mixes_audio_(mixes_audio),
       hooks_(std::move(hooks)),
-      supervisor_(simulation.world.create_process("supervisor")) {}
+      supervisor_(simulation.world.create_process("supervisor")),
+      min_relayed_write_rate_(
+          simulation.world.create_random_stream("commit relays").draw_index(2) == 0
+              ? 0
+              : cluster::RelayingStore::kMinClusterWriteRate) {}
 
 SimulatedCluster::~SimulatedCluster() {
   simulation_.world.kill_all();
@@ -98,10 +115,10 @@ void SimulatedCluster::start_node(NodeRef node, store::StoreOptions store_option
   record.set_rpc_address(node.get_id());
   record.set_rack(node.get_rack(spec_));
   Machine& machine = machines_[node];
-  machine.server = std::make_unique<Server>(simulation_, record);
+  machine.server = std::make_unique<Server>(simulation_, record, min_relayed_write_rate_);
   Server& server = *machine.server;
   machine.last_process = &server.node.process;
-  const Environment environment = server.node.get_environment();
+  const Environment environment = server.get_environment();
   if (node.role == Role::kMixer) {
     start_mixer(server);
   } else if (node.role == Role::kStore) {
@@ -176,7 +193,7 @@ void SimulatedCluster::start_mixer(Server& server) {
   // The clients' links emulate the tunnels.
   options.tunnel_addresses = options.threads.front().advertised_addresses;
   if (hooks_.adjust_mixer) hooks_.adjust_mixer(server.node.process, options);
-  server.mixer = mixer::create_mixer(server.node.get_environment(), server.directory, options);
+  server.mixer = mixer::create_mixer(server.get_environment(), server.directory, options);
   for (size_t index = 0; index < spec_.mixer_cores; ++index) {
     server.mix_threads[index].loop = &server.mixer->get_mix_loop(index);
     server.mix_threads[index].poll_loop();
@@ -264,7 +281,7 @@ Status SimulatedCluster::damage_disk(FaultAction action, Machine& machine) {
 }
 
 void SimulatedCluster::set_sync_delay(NodeRef node, Duration delay) {
-  if (node.role == Role::kCoordinator) return simulation_.etcd.set_commit_delay(delay);
+  if (node.role == Role::kCoordinator) return simulation_.etcd.set_disk_delay(delay);
   machines_.at(node).disk.set_sync_delay(delay);
 }
 

@@ -132,6 +132,9 @@ void Etcd::execute_request(Process& member, Request request) {
       if (has_majority(*leader_) || is_replicated) apply();
       notify_watches();
     });
+  } else if (request.kind == RequestKind::kRead && read_delay_ > 0s) {
+    const double factor = 0.5 + 1.5 * request.random.draw_fraction();
+    member.schedule_after(from_seconds(factor * to_seconds(read_delay_)), std::move(request.apply));
   } else {
     request.apply();
   }
@@ -161,7 +164,7 @@ void Etcd::notify_watches() {
 template <typename T>
 cluster::MemberSelector::Sender<T> EtcdClient::make_sender(
     Etcd::RequestKind kind, std::function<Result<T>(KeySpace&, Time)> apply) {
-  using Response = std::pair<Result<T>, uint64_t>;
+  using Response = std::pair<Result<T>, Header>;
   return [this, kind, apply = std::move(apply)](size_t member_index, Duration timeout) {
     open_connections(member_index);
     Process& member = etcd_.get_member(member_index);
@@ -172,7 +175,9 @@ cluster::MemberSelector::Sender<T> EtcdClient::make_sender(
       const Etcd::Request request{
           kind, deadline, random,
           [&etcd, promise, apply] {
-            promise.resolve(Response(apply(etcd.key_space_, etcd.timers_.now()), etcd.term_));
+            Result<T> result = apply(etcd.key_space_, etcd.timers_.now());
+            const Header header{.revision = etcd.key_space_.get_revision(), .term = etcd.term_};
+            promise.resolve(Response(std::move(result), header));
           },
           [promise] { promise.resolve(Error{ErrorCode::kUnknownOutcome, "leader changed"}); }};
       etcd.enqueue_request(member,
@@ -183,7 +188,9 @@ cluster::MemberSelector::Sender<T> EtcdClient::make_sender(
     etcd_.network_.call<Response>(process_, &member, timeout, serve)
         .then([this, member_index, reply](Result<Response> response) {
           if (!response) return reply.resolve(response.error());
-          selector_.record_term(member_index, response->second);
+          header_ = response->second;
+          header_.member_id = member_index;
+          selector_.record_term(member_index, header_.term);
           reply.resolve(std::move(response->first));
         });
     return reply.get_future();
@@ -238,10 +245,59 @@ std::vector<Future<Status>> EtcdClient::probe_connections(uint64_t max_number, D
 
 template <typename T>
 Future<Result<T>> EtcdClient::send_request(Etcd::RequestKind kind,
-                                           std::function<Result<T>(KeySpace&, Time)> apply) {
+                                           std::function<Result<T>(KeySpace&, Time)> apply,
+                                           Duration timeout) {
   using enum cluster::MemberSelector::Idempotency;
   return selector_.call<T>(make_sender(kind, std::move(apply)),
-                           kind == Etcd::RequestKind::kWrite ? kAtMostOnce : kIdempotent);
+                           kind == Etcd::RequestKind::kWrite ? kAtMostOnce : kIdempotent, timeout);
+}
+
+// A barrier, the only write that is sent here, is idempotent.
+template <typename T>
+Future<Result<EtcdClient::Header>> EtcdClient::send_for_header(
+    Etcd::RequestKind kind, std::function<Result<T>(KeySpace&, Time)> apply, Duration timeout,
+    std::optional<T>* value) {
+  auto reply = selector_.call<T>(make_sender(kind, std::move(apply)),
+                                 cluster::MemberSelector::Idempotency::kIdempotent, timeout);
+  Result<T> result = co_await reply;
+  if (!result) co_return result.error();
+  if (value != nullptr) *value = std::move(*result);
+  co_return header_;
+}
+
+template <typename T>
+Future<Result<T>> EtcdClient::send_read(std::function<Result<T>(KeySpace&, Time)> apply,
+                                        Duration timeout) {
+  if (!batching_) {
+    auto reply = send_request<T>(Etcd::RequestKind::kRead, std::move(apply), timeout);
+    co_return co_await reply;
+  }
+  std::optional<T> value;
+  auto outcome = batching_->barrier.run_read(
+      [&](Duration remaining) {
+        return send_for_header<T>(Etcd::RequestKind::kRead, apply, remaining, &value);
+      },
+      timeout);
+  const Status status = co_await outcome;
+  if (!status) co_return status.error();
+  co_return std::move(*value);
+}
+
+void EtcdClient::enable_batching(Duration linger, std::function<size_t()> count_nodes) {
+  using BatchResult = cluster::CommitBatcher::BatchResult;
+  selector_.set_node_counter(std::move(count_nodes));
+  const auto send_batch = [this](const std::vector<cluster::Transaction>& batch, Duration timeout) {
+    return send_request<BatchResult>(
+        kWrite, [batch](KeySpace& keys, Time) { return keys.commit_batch(batch); }, timeout);
+  };
+  const auto send_barrier = [this](Duration timeout) {
+    return send_for_header<Unit>(
+        kWrite, [](KeySpace&, Time) { return Status(); }, timeout, nullptr);
+  };
+  batching_ = std::make_unique<Batching>(
+      cluster::CommitBatcher(process_, selector_, linger, send_batch),
+      cluster::ReadCoalescer(process_, linger, std::bind_front(&EtcdClient::read_key, this)),
+      cluster::ReadBarrier(process_, send_barrier));
 }
 
 Future<Result<EtcdClient::MemberStatus>> EtcdClient::read_member_status() {
@@ -251,29 +307,37 @@ Future<Result<EtcdClient::MemberStatus>> EtcdClient::read_member_status() {
 }
 
 Future<Result<cluster::KeyValue>> EtcdClient::get(std::string key) {
-  return send_request<cluster::KeyValue>(
-      kRead, [key = std::move(key), &byte_count = etcd_.network_.get_call_byte_count(process_)](
-                 KeySpace& keys, Time) {
+  return batching_ ? batching_->coalescer.read_key(std::move(key))
+                   : read_key(std::move(key), kTimeout);
+}
+
+Future<Result<cluster::KeyValue>> EtcdClient::read_key(std::string key, Duration timeout) {
+  return send_read<cluster::KeyValue>(
+      [key = std::move(key), &byte_count = etcd_.network_.get_call_byte_count(process_)](
+          KeySpace& keys, Time) {
         Result<cluster::KeyValue> entry = keys.get_entry(key);
         if (entry) byte_count += count_bytes(*entry);
         return entry;
-      });
+      },
+      timeout);
 }
 
 Future<Result<cluster::RangePage>> EtcdClient::get_range(cluster::RangeRequest request) {
-  return send_request<cluster::RangePage>(
-      kRead, [range = std::move(request),
-              &byte_count = etcd_.network_.get_call_byte_count(process_)](KeySpace& keys, Time) {
+  return send_read<cluster::RangePage>(
+      [range = std::move(request), &byte_count = etcd_.network_.get_call_byte_count(process_)](
+          KeySpace& keys, Time) {
         Result<cluster::RangePage> page = keys.get_range(range);
         if (!page) return page;
         for (const cluster::KeyValue& entry : page->entries) byte_count += count_bytes(entry);
         return page;
-      });
+      },
+      kTimeout);
 }
 
 Future<Result<cluster::Revision>> EtcdClient::commit(cluster::Transaction transaction) {
   for (const cluster::Transaction::Put& put : transaction.puts)
     etcd_.network_.get_call_byte_count(process_) += count_bytes(put);
+  if (batching_) return batching_->batcher.commit(std::move(transaction));
   return send_request<cluster::Revision>(
       kWrite,
       [write = std::move(transaction)](KeySpace& keys, Time) { return keys.commit(write); });

@@ -4,6 +4,8 @@
 
 #include "cluster/etcd_continuity.h"
 #include "cluster/member_selector.h"
+#include "cluster/read_barrier.h"
+#include "cluster/read_coalescer.h"
 #include "harness/simulator/key_space.h"
 #include "harness/simulator/network.h"
 
@@ -31,6 +33,9 @@ class Etcd {
   /// Added to the 1 to 3 ms that a write takes. Past KeyValueStore::kTimeout, writes time out and
   /// then commit.
   void set_commit_delay(Duration delay) { commit_delay_ = delay; }
+  /// A slow disk, which delays writes as set_commit_delay() does, and each linearizable read by 0.5
+  /// to 2 times that. etcd's Raft loop confirms a read only between its syncs.
+  void set_disk_delay(Duration delay) { commit_delay_ = read_delay_ = delay; }
   /// Requests share one queue, and each takes this long, even if its client has timed out.
   void set_service_time(Duration service_time) { service_time_ = service_time; }
   /// Only clients compact the history from now on, as within the packaged retention.
@@ -76,6 +81,7 @@ class Etcd {
   uint64_t term_ = 1;
   std::optional<Time> election_time_;
   Duration commit_delay_{};
+  Duration read_delay_{};
   Duration service_time_{};
   Time queue_end_time_;
   bool has_auto_compaction_ = true;
@@ -90,6 +96,10 @@ class Etcd {
 class EtcdClient final : public cluster::KeyValueStore, public cluster::EtcdConnections {
  public:
   EtcdClient(Etcd& etcd, Process& process);
+
+  /// From now on, calls pass through a CommitBatcher, a ReadCoalescer and a ReadBarrier, as those
+  /// of a real node do. `count_nodes` returns the number of nodes that share etcd.
+  void enable_batching(Duration linger, std::function<size_t()> count_nodes);
 
   Future<Result<cluster::KeyValue>> get(std::string key) override;
   Future<Result<cluster::RangePage>> get_range(cluster::RangeRequest request) override;
@@ -113,11 +123,26 @@ class EtcdClient final : public cluster::KeyValueStore, public cluster::EtcdConn
     uint64_t number = 0;
   };
 
+  using Header = cluster::ReadBarrier::Header;
+  struct Batching {
+    cluster::CommitBatcher batcher;
+    cluster::ReadCoalescer coalescer;
+    cluster::ReadBarrier barrier;
+  };
+
+  Future<Result<cluster::KeyValue>> read_key(std::string key, Duration timeout);
+  template <typename T>
+  Future<Result<T>> send_read(std::function<Result<T>(KeySpace&, Time)> apply, Duration timeout);
+  template <typename T>
+  Future<Result<Header>> send_for_header(Etcd::RequestKind kind,
+                                         std::function<Result<T>(KeySpace&, Time)> apply,
+                                         Duration timeout, std::optional<T>* value);
   /// Connections that open at one instant lead to one etcd, and share a number.
   void open_connections(size_t target_index);
   template <typename T>
   Future<Result<T>> send_request(Etcd::RequestKind kind,
-                                 std::function<Result<T>(KeySpace&, Time)> apply);
+                                 std::function<Result<T>(KeySpace&, Time)> apply,
+                                 Duration timeout = kTimeout);
   template <typename T>
   cluster::MemberSelector::Sender<T> make_sender(Etcd::RequestKind kind,
                                                  std::function<Result<T>(KeySpace&, Time)> apply);
@@ -133,6 +158,9 @@ class EtcdClient final : public cluster::KeyValueStore, public cluster::EtcdConn
   std::vector<Connection> connections_{etcd_.members_.size()};
   uint64_t last_connection_number_ = 0;
   cluster::MemberSelector selector_;
+  /// Of the last response.
+  Header header_;
+  std::unique_ptr<Batching> batching_;
 };
 
 }  // namespace cuckoo::simulator

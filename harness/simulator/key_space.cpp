@@ -24,6 +24,10 @@ bool is_within_limits(const cluster::Transaction& transaction) {
 }
 
 Error make_compacted_error() { return {ErrorCode::kNotFound, "revision has been compacted"}; }
+Error make_limit_error() {
+  return {ErrorCode::kInvalidArgument, "transaction is too large or repeats a key"};
+}
+
 Error make_lease_error() { return {ErrorCode::kNotFound, "lease not found"}; }
 
 }  // namespace
@@ -80,18 +84,47 @@ Result<std::vector<cluster::WatchEvent>> KeySpace::get_changes(const std::string
 }
 
 Result<Revision> KeySpace::commit(const cluster::Transaction& transaction) {
-  if (!is_within_limits(transaction)) {
-    return Error{ErrorCode::kInvalidArgument, "transaction is too large or repeats a key"};
+  if (!is_within_limits(transaction)) return make_limit_error();
+  if (Status status = check_conditions(transaction); !status) return status.error();
+  if (Status status = check_leases(transaction); !status) return status.error();
+  apply_writes(transaction, revision_ + 1);
+  return revision_;
+}
+
+Result<cluster::CommitBatcher::BatchResult> KeySpace::commit_batch(
+    const std::vector<cluster::Transaction>& transactions) {
+  if (!std::ranges::all_of(transactions, is_within_limits)) return make_limit_error();
+  cluster::CommitBatcher::BatchResult result;
+  for (const cluster::Transaction& transaction : transactions) {
+    result.successes.push_back(static_cast<bool>(check_conditions(transaction)));
+    const Status status = result.successes.back() ? check_leases(transaction) : Status();
+    if (!status) return status.error();
   }
+  const Revision revision = revision_ + 1;
+  for (size_t index = 0; index < transactions.size(); ++index) {
+    if (result.successes[index]) apply_writes(transactions[index], revision);
+  }
+  result.revision = revision_;
+  return result;
+}
+
+Status KeySpace::check_conditions(const cluster::Transaction& transaction) const {
   for (const auto& condition : transaction.conditions) {
     if (get_entry(condition.key).revision != condition.expected_revision) {
       return Error{ErrorCode::kConflict, "unexpected revision of key " + condition.key};
     }
   }
+  return {};
+}
+
+Status KeySpace::check_leases(const cluster::Transaction& transaction) const {
   for (const auto& put : transaction.puts) {
     if (put.lease_id != 0 && !leases_.contains(put.lease_id)) return make_lease_error();
   }
-  const Revision revision = revision_ + 1;
+  return {};
+}
+
+void KeySpace::apply_writes(const cluster::Transaction& transaction, Revision revision) {
   for (const auto& put : transaction.puts) {
     changes_.push_back({{{put.key, put.value, revision}},
                         std::exchange(entries_[put.key], {put.value, revision, put.lease_id})});
@@ -103,7 +136,6 @@ Result<Revision> KeySpace::commit(const cluster::Transaction& transaction) {
     changes_.push_back({{{key, "", revision}, true}, node.mapped()});
     revision_ = revision;
   }
-  return revision_;
 }
 
 void KeySpace::compact_history(Revision revision) {

@@ -3,7 +3,7 @@
 #include <deque>
 #include <map>
 
-#include "cluster/key_value_store.h"
+#include "cluster/commit_batcher.h"
 
 namespace cuckoo::simulator {
 
@@ -22,6 +22,10 @@ class KeySpace {
 
   /// Enforces etcd's limits: 128 operations, 1.5 MiB, and no key written twice.
   Result<cluster::Revision> commit(const cluster::Transaction& transaction);
+  /// Nested transactions: all conditions are evaluated before any write, and all writes share one
+  /// revision.
+  Result<cluster::CommitBatcher::BatchResult> commit_batch(
+      const std::vector<cluster::Transaction>& transactions);
   void compact_history(cluster::Revision revision);
 
   cluster::LeaseId grant_lease(Time now, Duration time_to_live);
@@ -47,6 +51,9 @@ class KeySpace {
     Time expiry_time;
   };
   using Entries = std::map<std::string, Entry>;
+  [[nodiscard]] Status check_conditions(const cluster::Transaction& transaction) const;
+  [[nodiscard]] Status check_leases(const cluster::Transaction& transaction) const;
+  void apply_writes(const cluster::Transaction& transaction, cluster::Revision revision);
   [[nodiscard]] Entries get_entries_at(cluster::Revision revision) const;
 
   Entries entries_;

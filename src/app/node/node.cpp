@@ -163,7 +163,7 @@ Status run_node(const NodeConfig& config, Platform& platform) {
   etcd_client.maintain_connections();
   etcd_client.follow_leader();
   etcd::EtcdStore etcd_store(etcd_client, config.role == config::Role::kCoordinator
-                                              ? etcd::EtcdStore::kCoordinatorLinger
+                                              ? cluster::CommitBatcher::kCoordinatorLinger
                                               : Duration());
   cluster::UpgradingStore upgrading_store(loop, etcd_store);
   cluster::EncryptingStore encrypting_store(upgrading_store, random, *secrets,

@@ -133,7 +133,7 @@ Future<Result<RangePage>> EtcdStore::get_range(RangeRequest request) {
 }
 
 Future<Result<Revision>> EtcdStore::commit(Transaction transaction) {
-  return batcher_.commit(transaction);
+  return batcher_.commit(std::move(transaction));
 }
 
 Future<Result<LeaseId>> EtcdStore::grant_lease(Duration time_to_live) {

@@ -3,20 +3,18 @@
 #include "cluster/key_value_store.h"
 #include "cluster/read_barrier.h"
 #include "cluster/read_coalescer.h"
-#include "platform/etcd/commit_batcher.h"
+#include "platform/etcd/commit_batch.h"
 
 namespace cuckoo::etcd {
 
 /// The KeyValueStore of a real etcd cluster, version 3.4 or later.
 class EtcdStore final : public cluster::KeyValueStore {
  public:
-  /// For a coordinator, which reads for many clients and may be a commit relay.
-  static constexpr Duration kCoordinatorLinger = 20ms;
-
   /// Concurrent reads, and concurrent writes, wait for up to `linger` to be sent together.
   explicit EtcdStore(Client& client, Duration linger = {})
       : client_(client),
-        batcher_(client, linger),
+        batcher_(client.get_scheduler(), client.get_selector(), linger,
+                 std::bind_front(send_commit_batch, std::ref(client))),
         coalescer_(client.get_scheduler(), linger, std::bind_front(&EtcdStore::read_key, this)),
         barrier_(client.get_scheduler(), std::bind_front(&EtcdStore::send_barrier, this)) {}
 
@@ -43,7 +41,7 @@ class EtcdStore final : public cluster::KeyValueStore {
                               const WatchHandler& handler);
 
   Client& client_;
-  CommitBatcher batcher_;
+  cluster::CommitBatcher batcher_;
   cluster::ReadCoalescer coalescer_;
   cluster::ReadBarrier barrier_;
 };
