@@ -28,6 +28,10 @@ class CallWindow {
   /// Otherwise a high latency is the disk's, whose syncs serve any number of calls at once.
   void finish_attempt(const Attempt& attempt, bool is_answered, bool is_queue_shared);
 
+  /// True if another call would wait for a permit.
+  [[nodiscard]] bool is_full() const {
+    return pending_attempt_count_ + permits_.get_waiter_count() >= get_size();
+  }
   [[nodiscard]] size_t get_size() const { return permits_.get_permit_count(); }
 
  private:

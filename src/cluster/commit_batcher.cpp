@@ -55,18 +55,28 @@ Future<Result<Revision>> CommitBatcher::commit(Transaction transaction) {
   next_batch_.keys.merge(keys);
   next_batch_.byte_count += byte_count;
   const Time now = scheduler_.now();
+  if (next_batch_.promises.size() == 1) next_batch_.deadline = now + KeyValueStore::kTimeout;
   const Duration reply_wait =
       is_last_batch_pending_ ? std::clamp<Duration>(last_latency_ / 3, 1us, kMaxReplyWait) : 0s;
   Time send_time = std::max(earliest_send_time_, now + reply_wait);
   if (has_lingered) send_time = now;
   if (send_time == now && !has_lingered) {
-    send_next_batch();
+    send_next_batch_if_permitted();
   } else if (next_batch_.promises.size() == 1 || has_lingered) {
     scheduler_.schedule_at(send_time, [this, count = sent_batch_count_] {
-      if (count == sent_batch_count_) send_next_batch();
+      if (count == sent_batch_count_) send_next_batch_if_permitted();
     });
   }
   return outcome.get_future();
+}
+
+void CommitBatcher::send_next_batch_if_permitted() {
+  if (!selector_.is_write_window_full()) return send_next_batch();
+  if (next_batch_.promises.empty() || std::exchange(next_batch_.is_due, true)) return;
+  scheduler_.schedule_at(next_batch_.deadline - MemberSelector::kMinAttemptTimeout,
+                         [this, count = sent_batch_count_] {
+                           if (count == sent_batch_count_) send_next_batch();
+                         });
 }
 
 void CommitBatcher::send_next_batch() {
@@ -78,23 +88,23 @@ void CommitBatcher::send_next_batch() {
     interval = next_batch_.promises.size() > 1 ? linger_ : std::min(interval, linger_ / 2);
   // After a pause, two requests can follow each other at once.
   earliest_send_time_ = std::clamp(earliest_send_time_ + interval, now, now + interval);
-  send_batch(std::exchange(next_batch_, {}), now + KeyValueStore::kTimeout - kMaxBatchDelay);
+  send_batch(std::exchange(next_batch_, {}));
 }
 
-Detached CommitBatcher::send_batch(Batch batch, Time deadline) {
+Detached CommitBatcher::send_batch(Batch batch) {
   const uint64_t batch_number = ++sent_batch_count_;
   is_last_batch_pending_ = true;
   const Time start_time = scheduler_.now();
-  auto reply = send_request_(batch.transactions, deadline - start_time);
+  auto reply = send_request_(batch.transactions, batch.deadline - start_time);
   Result<BatchResult> response = co_await reply;
   // One transaction's expired lease or invalid argument fails the request before any write.
   if (batch.promises.size() > 1 && (response.has_error(ErrorCode::kNotFound) ||
                                     response.has_error(ErrorCode::kInvalidArgument))) {
     for (size_t index = 0; const auto& promise : batch.promises) {
-      Batch single;
+      Batch single{.deadline = batch.deadline};
       single.transactions.push_back(std::move(batch.transactions[index++]));
       single.promises.push_back(promise);
-      send_batch(std::move(single), deadline);
+      send_batch(std::move(single));
     }
     co_return send_next_batch();
   }
@@ -111,9 +121,10 @@ Detached CommitBatcher::send_batch(Batch batch, Time deadline) {
       promise.resolve(Error{ErrorCode::kConflict, "a key is not at its expected revision"});
     }
   }
-  if (batch_number != sent_batch_count_) co_return;
-  is_last_batch_pending_ = false;
-  if (scheduler_.now() >= earliest_send_time_) send_next_batch();
+  const bool is_last_batch = batch_number == sent_batch_count_;
+  if (is_last_batch) is_last_batch_pending_ = false;
+  if (next_batch_.is_due || (is_last_batch && scheduler_.now() >= earliest_send_time_))
+    send_next_batch_if_permitted();
 }
 
 }  // namespace cuckoo::cluster

@@ -42,10 +42,17 @@ class CommitBatcher {
     std::set<std::string> keys;
     std::vector<Promise<Result<Revision>>> promises;
     size_t byte_count = 0;
+    /// Of its first transaction.
+    Time deadline;
+    /// It waits only for a permit of the window.
+    bool is_due = false;
   };
 
+  /// Lets the batch grow while the window is full, so a small window limits requests and not
+  /// transactions.
+  void send_next_batch_if_permitted();
   void send_next_batch();
-  Detached send_batch(Batch batch, Time deadline);
+  Detached send_batch(Batch batch);
 
   Scheduler& scheduler_;
   const MemberSelector& selector_;

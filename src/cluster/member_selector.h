@@ -22,6 +22,9 @@ inline Duration get_slow_call_threshold(size_t node_count) {
 /// event loop runs.
 class MemberSelector {
  public:
+  /// A call waits for a permit of its window only while it has this much of its timeout left.
+  static constexpr Duration kMinAttemptTimeout = KeyValueStore::kTimeout / 2;
+
   /// Whether a request may be sent again when its outcome is unknown.
   enum class Idempotency { kIdempotent, kAtMostOnce };
   template <typename T>
@@ -39,7 +42,8 @@ class MemberSelector {
     CallClass& call_class = idempotency == Idempotency::kIdempotent ? reads_ : writes_;
     // A call that started with little of its timeout left would fail, and shrink the window
     // further.
-    const bool has_permit = co_await call_class.window.acquire_permit(KeyValueStore::kTimeout / 2);
+    const bool has_permit = co_await call_class.window.acquire_permit(
+        std::max<Duration>(timeout - kMinAttemptTimeout, 0s));
     if (!has_permit)
       co_return Error{ErrorCode::kUnavailable, "etcd is unavailable: earlier calls are unanswered"};
     Future<Result<T>> completion = call_until(deadline, std::move(send_request), call_class);
@@ -62,6 +66,8 @@ class MemberSelector {
   void record_term(size_t member_index, uint64_t term);
 
   [[nodiscard]] size_t get_member_index() const { return member_index_; }
+
+  [[nodiscard]] bool is_write_window_full() const { return writes_.window.is_full(); }
 
   /// Moves to the member at `index`, or returns false while members are being probed. Calls finish
   /// on the previous member, and watches end.
