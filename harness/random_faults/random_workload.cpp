@@ -49,6 +49,7 @@ class Generator {
       add_number("sealing_period_s", kMaxSilenceS + 60);
     text_ += kFixedTables;
     add_cluster();
+    if (seed % 2 == 1) add_line("relays_all_writes = true");
     add_rooms();
     add_mixer_faults();
     store_faults == StoreFaults::kShort ? add_store_faults() : add_store_outages();

@@ -27,6 +27,9 @@ constexpr Duration kOperatorInterval = 500ms;
 /// Outlasts the delayed requests and the delays of the archivers' retries.
 constexpr Duration kArchiveCatchUpTime = 2min;
 constexpr Duration kMaxBucketDelay = 30s;
+/// Up to this delay, for which commands keep their limits, a slow disk of etcd delays reads too.
+/// The limits that workloads state for longer delays assume quick reads (MISS-36).
+constexpr Duration kMaxPromisedCommitDelay = 400ms;
 constexpr size_t kTruncatedBytes = 256 << 10;
 
 std::string get_origin(NodeRef node) { return "http://" + node.get_id(); }
@@ -82,11 +85,7 @@ SimulatedCluster::SimulatedCluster(Simulation& simulation, workload::ClusterSpec
       spec_(std::move(spec)),
       mixes_audio_(mixes_audio),
       hooks_(std::move(hooks)),
-      supervisor_(simulation.world.create_process("supervisor")),
-      min_relayed_write_rate_(
-          simulation.world.create_random_stream("commit relays").draw_index(2) == 0
-              ? 0
-              : cluster::RelayingStore::kMinClusterWriteRate) {}
+      supervisor_(simulation.world.create_process("supervisor")) {}
 
 SimulatedCluster::~SimulatedCluster() {
   simulation_.world.kill_all();
@@ -115,7 +114,9 @@ void SimulatedCluster::start_node(NodeRef node, store::StoreOptions store_option
   record.set_rpc_address(node.get_id());
   record.set_rack(node.get_rack(spec_));
   Machine& machine = machines_[node];
-  machine.server = std::make_unique<Server>(simulation_, record, min_relayed_write_rate_);
+  machine.server = std::make_unique<Server>(
+      simulation_, record,
+      spec_.relays_all_writes ? 0 : cluster::RelayingStore::kMinClusterWriteRate);
   Server& server = *machine.server;
   machine.last_process = &server.node.process;
   const Environment environment = server.get_environment();
@@ -281,8 +282,9 @@ Status SimulatedCluster::damage_disk(FaultAction action, Machine& machine) {
 }
 
 void SimulatedCluster::set_sync_delay(NodeRef node, Duration delay) {
-  if (node.role == Role::kCoordinator) return simulation_.etcd.set_disk_delay(delay);
-  machines_.at(node).disk.set_sync_delay(delay);
+  if (node.role != Role::kCoordinator) return machines_.at(node).disk.set_sync_delay(delay);
+  simulation_.etcd.set_disk_delay(delay <= kMaxPromisedCommitDelay ? delay : 0s);
+  simulation_.etcd.set_commit_delay(delay);
 }
 
 Status SimulatedCluster::apply_to_node(const Fault& fault, NodeRef node) {

@@ -84,8 +84,6 @@ class SimulatedCluster final : public load::Cluster {
   bool mixes_audio_;
   ClusterHooks hooks_;
   Process& supervisor_;
-  /// 0 in half of the seeds, whose few rooms then write through the relays as a busy cluster's do.
-  double min_relayed_write_rate_;
   std::unique_ptr<Node> operator_node_;
   bool is_operator_present_ = false;
   std::optional<Bucket> bucket_;

@@ -132,9 +132,11 @@ void Etcd::execute_request(Process& member, Request request) {
       if (has_majority(*leader_) || is_replicated) apply();
       notify_watches();
     });
-  } else if (request.kind == RequestKind::kRead && read_delay_ > 0s) {
+  } else if (request.kind == RequestKind::kBarrier) {
+    member.schedule_after(disk_delay_ + 2ms, std::move(request.apply));
+  } else if (request.kind == RequestKind::kRead && disk_delay_ > 0s) {
     const double factor = 0.5 + 1.5 * request.random.draw_fraction();
-    member.schedule_after(from_seconds(factor * to_seconds(read_delay_)), std::move(request.apply));
+    member.schedule_after(from_seconds(factor * to_seconds(disk_delay_)), std::move(request.apply));
   } else {
     request.apply();
   }
@@ -252,7 +254,6 @@ Future<Result<T>> EtcdClient::send_request(Etcd::RequestKind kind,
                            kind == Etcd::RequestKind::kWrite ? kAtMostOnce : kIdempotent, timeout);
 }
 
-// A barrier, the only write that is sent here, is idempotent.
 template <typename T>
 Future<Result<EtcdClient::Header>> EtcdClient::send_for_header(
     Etcd::RequestKind kind, std::function<Result<T>(KeySpace&, Time)> apply, Duration timeout,
@@ -292,7 +293,7 @@ void EtcdClient::enable_batching(Duration linger, std::function<size_t()> count_
   };
   const auto send_barrier = [this](Duration timeout) {
     return send_for_header<Unit>(
-        kWrite, [](KeySpace&, Time) { return Status(); }, timeout, nullptr);
+        kBarrier, [](KeySpace&, Time) { return Status(); }, timeout, nullptr);
   };
   batching_ = std::make_unique<Batching>(
       cluster::CommitBatcher(process_, selector_, linger, send_batch),

@@ -33,9 +33,10 @@ class Etcd {
   /// Added to the 1 to 3 ms that a write takes. Past KeyValueStore::kTimeout, writes time out and
   /// then commit.
   void set_commit_delay(Duration delay) { commit_delay_ = delay; }
-  /// A slow disk, which delays writes as set_commit_delay() does, and each linearizable read by 0.5
-  /// to 2 times that. etcd's Raft loop confirms a read only between its syncs.
-  void set_disk_delay(Duration delay) { commit_delay_ = read_delay_ = delay; }
+  /// A slow disk, which delays writes and read barriers as set_commit_delay() does, and each
+  /// linearizable read by 0.5 to 2 times that. etcd's Raft loop confirms a read only between its
+  /// syncs.
+  void set_disk_delay(Duration delay) { commit_delay_ = disk_delay_ = delay; }
   /// Requests share one queue, and each takes this long, even if its client has timed out.
   void set_service_time(Duration service_time) { service_time_ = service_time; }
   /// Only clients compact the history from now on, as within the packaged retention.
@@ -45,7 +46,7 @@ class Etcd {
 
  private:
   friend class EtcdClient;
-  enum class RequestKind { kRead, kWrite, kRenewal };
+  enum class RequestKind { kRead, kWrite, kBarrier, kRenewal };
   struct Request {
     RequestKind kind = RequestKind::kRead;
     /// A member without a leader drops the request from then on.
@@ -81,7 +82,7 @@ class Etcd {
   uint64_t term_ = 1;
   std::optional<Time> election_time_;
   Duration commit_delay_{};
-  Duration read_delay_{};
+  Duration disk_delay_{};
   Duration service_time_{};
   Time queue_end_time_;
   bool has_auto_compaction_ = true;

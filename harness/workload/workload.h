@@ -72,6 +72,8 @@ struct ClusterSpec {
   double fixed_margin_ms = 0;
   double late_frame_cost_ms = 0;
   size_t thread_seat_limit = 0;
+  /// Only a simulated cluster depends on it.
+  bool relays_all_writes = false;
   std::optional<ArchiveSpec> archive;
 
   [[nodiscard]] song_clock::DeadlineOptions get_deadline_options() const;

@@ -64,6 +64,7 @@ void read_cluster(TableReader& reader, ClusterSpec& cluster) {
   reader.read_count("stores_per_rack", cluster.stores_per_rack, 1, kMaxNodeCount);
   reader.read_count("coordinators", cluster.coordinators, 1, kMaxNodeCount);
   reader.read_count("thread_seat_limit", cluster.thread_seat_limit, 0, 60'000);
+  reader.read_flag("relays_all_writes", cluster.relays_all_writes);
   reader.read_text("engine", cluster.engine);
   reader.require_that(cluster.engine.empty() || engine::parse_engine_kind(cluster.engine), "engine",
                       "is not the name of a mix engine");
