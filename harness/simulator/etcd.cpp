@@ -164,6 +164,18 @@ void Etcd::notify_watches() {
 }
 
 template <typename T>
+void EtcdClient::monitor_restart(size_t member_index, const Process& member,
+                                 Promise<Result<T>> reply) {
+  process_.schedule_after(kTimerInterval, [this, member_index, &member, reply] {
+    if (reply.get_future().is_ready()) return;
+    const Process& successor = etcd_.get_member(member_index);
+    if (&successor == &member || !etcd_.are_connected(process_, successor))
+      return monitor_restart(member_index, member, reply);
+    reply.resolve(Error{ErrorCode::kUnknownOutcome, "connection reset"});
+  });
+}
+
+template <typename T>
 cluster::MemberSelector::Sender<T> EtcdClient::make_sender(
     Etcd::RequestKind kind, std::function<Result<T>(KeySpace&, Time)> apply) {
   using Response = std::pair<Result<T>, Header>;
@@ -195,26 +207,13 @@ cluster::MemberSelector::Sender<T> EtcdClient::make_sender(
           selector_.record_term(member_index, header_.term);
           reply.resolve(std::move(response->first));
         });
+    monitor_restart(member_index, member, reply);
     return reply.get_future();
   };
 }
 
 Future<Status> EtcdClient::send_probe(size_t member_index, Duration timeout) {
-  const Promise<Status> outcome;
-  make_sender<Unit>(kRead, [](KeySpace&, Time) { return Status(); })(member_index, timeout)
-      .then([outcome](const Status& status) { outcome.resolve(status); });
-  monitor_restart(member_index, etcd_.get_member(member_index), outcome);
-  return outcome.get_future();
-}
-
-Detached EtcdClient::monitor_restart(size_t member_index, const Process& member,
-                                     Promise<Status> outcome) {
-  while (!outcome.get_future().is_ready()) {
-    co_await process_.sleep_for(kTimerInterval);
-    const Process& successor = etcd_.get_member(member_index);
-    if (&successor != &member && etcd_.are_connected(process_, successor))
-      outcome.resolve(Error{ErrorCode::kUnknownOutcome, "connection reset"});
-  }
+  return make_sender<Unit>(kRead, [](KeySpace&, Time) { return Status(); })(member_index, timeout);
 }
 
 EtcdClient::EtcdClient(Etcd& etcd, Process& process)

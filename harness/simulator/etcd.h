@@ -148,8 +148,9 @@ class EtcdClient final : public cluster::KeyValueStore, public cluster::EtcdConn
   cluster::MemberSelector::Sender<T> make_sender(Etcd::RequestKind kind,
                                                  std::function<Result<T>(KeySpace&, Time)> apply);
   Future<Status> send_probe(size_t member_index, Duration timeout);
-  /// Fails `outcome` once the host of `member` runs a new process, which resets the connection.
-  Detached monitor_restart(size_t member_index, const Process& member, Promise<Status> outcome);
+  /// Fails `reply` once the host of `member` runs a new process, which resets the connection.
+  template <typename T>
+  void monitor_restart(size_t member_index, const Process& member, Promise<Result<T>> reply);
   void monitor_watch(const std::shared_ptr<Etcd::Watch>& watch);
 
   Etcd& etcd_;

@@ -45,9 +45,10 @@ bool MemberSelector::select_member(size_t index) {
 // etcd silently drops what it has forwarded to a former leader. A request that has reached the new
 // leader is answered during the delay.
 void MemberSelector::record_term(size_t member_index, uint64_t term) {
-  if (member_index != member_index_) return;
+  // Another member can lag. The current one's term falls if etcd has been replaced.
+  if (member_index != member_index_ && term <= term_) return;
   const uint64_t previous_term = std::exchange(term_, term);
-  if (previous_term == 0 || term <= previous_term) return;
+  if (term <= previous_term || (previous_term == 0 && !search_)) return;
   const Duration delay =
       std::min(kQuickAnswerLatency + 2 * writes_.get_typical_latency(), kMinLossTimeout);
   scheduler_.schedule_after(delay, [this, change_time = scheduler_.now()] {
@@ -223,7 +224,6 @@ void MemberSelector::finish_search(size_t selected_index) {
     call_class->latencies = {};
     call_class->attempt_duration = {};
   }
-  term_ = 0;
   abort_operations([](const Operation&) { return true; });
 }
 

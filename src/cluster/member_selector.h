@@ -180,7 +180,7 @@ class MemberSelector {
   /// Those that wait for the current member, by id and thus by start time.
   std::map<uint64_t, Operation> operations_;
   uint64_t operation_count_ = 0;
-  /// Of the current member's last response, or 0.
+  /// The last known Raft term, or 0.
   uint64_t term_ = 0;
 };
 
