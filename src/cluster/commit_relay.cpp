@@ -61,11 +61,14 @@ struct RelayContext {
   KeyValueStore& store;
   const NodeDirectory& directory;
   CommitMerger merger;
+  std::function<bool()> is_etcd_confirmed;
   CoordinatorRoles roles{directory};
 };
 
 Future<Result<pb::RelayedCommitResult>> commit_for_node(std::shared_ptr<RelayContext> relay,
                                                         pb::RelayedTransaction request) {
+  if (!relay->is_etcd_confirmed())
+    co_return Error{ErrorCode::kUnavailable, "the commit relay has not yet confirmed etcd"};
   pb::RelayedCommitResult result;
   // A write waits for etcd, as it would on its own node. Only that node knows whether it could
   // reach etcd itself.
@@ -89,10 +92,16 @@ Future<Result<pb::RelayedCommitResult>> commit_for_node(std::shared_ptr<RelayCon
 
 }  // namespace
 
-void serve_relayed_commits(Environment environment, const NodeDirectory& directory) {
+void serve_relayed_commits(Environment environment, const NodeDirectory& directory,
+                           std::function<bool()> is_etcd_confirmed) {
   KeyValueStore& store = environment.key_value_store;
+  // The check of a new connection almost always continues the period, within a round trip.
+  auto is_ready = [&continuity = environment.etcd_guard.get_continuity(),
+                   is_etcd_confirmed = std::move(is_etcd_confirmed)] {
+    return !continuity.is_period_known() || is_etcd_confirmed();
+  };
   auto relay = std::make_shared<RelayContext>(
-      RelayContext{store, directory, {environment.scheduler, store}});
+      RelayContext{store, directory, {environment.scheduler, store}, std::move(is_ready)});
   environment.transport.set_handler<pb::RelayedTransaction>(
       std::bind_front(commit_for_node, std::move(relay)));
 }

@@ -5,8 +5,11 @@
 
 namespace cuckoo::cluster {
 
-/// Makes this node commit the writes of other nodes' RelayingStores.
-void serve_relayed_commits(Environment environment, const NodeDirectory& directory);
+/// Makes this node commit the writes of other nodes' RelayingStores. It refuses them while
+/// `is_etcd_confirmed` returns false, because their own nodes need not wait for that confirmation.
+void serve_relayed_commits(
+    Environment environment, const NodeDirectory& directory,
+    std::function<bool()> is_etcd_confirmed = [] { return true; });
 
 /// In a busy cluster, sends conditional writes through one of a few coordinators, whose group
 /// commit then spans nodes. etcd's cost is mostly per request, and a single node writes too rarely

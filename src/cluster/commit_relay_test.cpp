@@ -17,7 +17,7 @@ class CommitRelayTest : public testing::Test {
   CommitRelayTest() {
     serve_relayed_commits({relay.node.process, relay.node.random, relay.node.transport, relay_store,
                            relay.node.key_value_store},
-                          relay.directory);
+                          relay.directory, [this] { return is_etcd_confirmed; });
     while (other_nodes.size() < 8)
       other_nodes.emplace_back(simulation, "mixer-" + std::to_string(other_nodes.size()),
                                pb::NODE_ROLE_MIXER);
@@ -68,6 +68,7 @@ class CommitRelayTest : public testing::Test {
   RelayingStore store{writer.node.get_environment(), writer.directory};
   RelayingStore relay_store{relay.node.get_environment(), relay.directory};
   Revision revision = 0;
+  bool is_etcd_confirmed = true;
 };
 
 TEST_F(CommitRelayTest, BusyClusterSwapsAndDeletesThroughTheRelay) {
@@ -166,6 +167,13 @@ TEST_F(CommitRelayTest, TimeoutOfEtcdIsNoFailureOfTheRelay) {
   // These restore the write rate at which a relay is used.
   for (int index = 0; index < 20; ++index) store.commit({.puts = {{"other"}}});
   EXPECT_TRUE(swap_value("new", revision));
+}
+
+TEST_F(CommitRelayTest, WriteDoesNotWaitForTheRelaysConfirmationOfEtcd) {
+  write_for_five_seconds(20ms);
+  is_etcd_confirmed = false;
+  revision = *swap_value("new", revision, 10ms);
+  EXPECT_FALSE(is_write_relayed());
 }
 
 TEST_F(CommitRelayTest, StallOfEtcdIsNoFailureOfTheRelay) {

@@ -120,7 +120,8 @@ class CoordinatorService final : public Coordinator {
       return forward_request(indexers_, request);
     });
     serve_forwarded_requests(indexers_, std::bind_front(&CoordinatorService::handle_request, this));
-    cluster::serve_relayed_commits(confirmation_.get_environment(), directory);
+    cluster::serve_relayed_commits(confirmation_.get_environment(), directory,
+                                   [this] { return confirmation_.confirm_etcd().is_ready(); });
     cluster::renew_attestation(confirmation_, directory.get_self().rpc_address(),
                                [this] { return !indexers_.is_delegating(); });
   }
