@@ -115,17 +115,19 @@ TEST(SlowRandomFaultsTest, AMissedTakeDoesNotWaitForTheBacklogOfAnEarlierOne) {
     name = "missed-take"
     seed = 1
     duration_s = 300
+    links.first = { delay_ms = 20 }
     links.slow = { delay_ms = 20, uplink_kbit_s = 150 }
     links.home = { delay_ms = 20 }
     faults = [{ at_s = 5, action = "pause", target = "store:0", duration_s = 100 },
               { at_s = 5, action = "pause", target = "store:1", duration_s = 100 }]
-    client_events = [{ at_s = 5, action = "outage", duration_s = 100, on_link = "slow" }]
+    client_events = [{ at_s = 5, action = "outage", duration_s = 100, on_link = "first" },
+                     { at_s = 6, action = "change_link", link = "slow", on_link = "first" }]
     expect = { excludes_client_outages = true }
     [[rooms]]
     count = 1
     singers = { 2 = 1 }
     links = { home = 1 }
-    first_singer_link = "slow"
+    first_singer_link = "first"
     audio_fraction = 0
     songs = 2
     song_s = 45

@@ -14,6 +14,9 @@ constexpr Duration kWatchCheckInterval = 500ms;
 /// Below Network::kRetransmissionLimit, so that a watch breaks before it can skip an event.
 constexpr Duration kWatchTimeout = 3s;
 size_t count_bytes(const auto& entry) { return entry.key.size() + entry.value.size(); }
+Duration draw_commit_latency(Random& random) {
+  return from_milliseconds(1 + 2 * random.draw_fraction());
+}
 
 }  // namespace
 
@@ -125,15 +128,15 @@ void Etcd::execute_request(Process& member, Request request) {
     });
   } else if (request.kind == RequestKind::kWrite) {
     // A proposal outlives the member that made it. If the leader fails, it may have replicated.
-    const Duration delay =
-        commit_delay_ + from_milliseconds(1 + 2 * request.random.draw_fraction());
+    const Duration delay = commit_delay_ + draw_commit_latency(request.random);
     timers_.schedule_after(delay, [this, is_replicated = request.random.draw_index(2) == 0,
                                    apply = std::move(request.apply)] {
       if (has_majority(*leader_) || is_replicated) apply();
       notify_watches();
     });
   } else if (request.kind == RequestKind::kBarrier) {
-    member.schedule_after(disk_delay_ + 2ms, std::move(request.apply));
+    member.schedule_after(disk_delay_ + draw_commit_latency(request.random),
+                          std::move(request.apply));
   } else if (request.kind == RequestKind::kRead && disk_delay_ > 0s) {
     const double factor = 0.5 + 1.5 * request.random.draw_fraction();
     member.schedule_after(from_seconds(factor * to_seconds(disk_delay_)), std::move(request.apply));
