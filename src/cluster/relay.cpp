@@ -2,11 +2,14 @@
 
 #include <algorithm>
 
+#include "protocol/instance_hash.h"
+
 namespace cuckoo::cluster {
 namespace {
 
 /// One of them may be down.
 constexpr size_t kRelayCount = 2;
+constexpr size_t kRelayCandidateCount = 3;
 /// A call is relayed only after this many recent round trips.
 constexpr int kRoundTripsBeforeRelay = 2;
 constexpr Duration kRoundTripLifetime = 500ms;
@@ -22,18 +25,30 @@ Transport::Reply call_node(Environment environment, const NodeDirectory& directo
                                            request.timeout_ms() * 1ms);
 }
 
-std::vector<std::string> draw_relay_addresses(const NodeDirectory& directory, Random& random) {
-  std::vector<std::string> addresses;
+/// Chooses by a hash of both nodes, so that nodes spread over the coordinators and a change of the
+/// directory rarely changes the choice. Prefers different racks.
+std::vector<std::string> choose_relay_candidates(const NodeDirectory& directory) {
+  std::multimap<uint64_t, const pb::NodeRecord*> by_hash;
   for (const auto& [node_id, node] : directory.get_nodes()) {
-    if (node.role() == pb::NODE_ROLE_COORDINATOR) addresses.push_back(node.rpc_address());
+    if (node.role() == pb::NODE_ROLE_COORDINATOR)
+      by_hash.emplace(protocol::hash_instance(node_id, directory.get_self().incarnation()), &node);
   }
-  std::ranges::shuffle(addresses, random);
-  addresses.resize(std::min(addresses.size(), kRelayCount));
+  std::map<std::string_view, size_t> rack_sizes;
+  std::multimap<size_t, const pb::NodeRecord*> by_rank_in_rack;
+  for (const auto& [hash, node] : by_hash)
+    by_rank_in_rack.emplace(rack_sizes[node->rack()]++, node);
+  std::vector<std::string> addresses;
+  for (const auto& [rank, node] : by_rank_in_rack) {
+    if (addresses.size() < kRelayCandidateCount) addresses.push_back(node->rpc_address());
+  }
+  std::ranges::sort(addresses);
   return addresses;
 }
 
+}  // namespace
+
 /// Resolves with the node's first reply, or with the last error if no copy of the call reached it.
-struct RelayedCall {
+struct RelayTransport::RelayedCall {
   void add_reply(Result<std::string> reply) {
     const bool is_unanswered =
         reply.has_error(ErrorCode::kUnavailable) || reply.has_error(ErrorCode::kUnknownOutcome);
@@ -45,24 +60,30 @@ struct RelayedCall {
   size_t pending_count = 2;
 };
 
-Detached call_relays(Environment environment, const NodeDirectory& directory, TokenBucket& limit,
-                     pb::RelayRequest request, Duration delay, std::shared_ptr<RelayedCall> call) {
-  co_await environment.scheduler.sleep_for(delay);
+Detached RelayTransport::call_relays(pb::RelayRequest request, Duration delay,
+                                     std::shared_ptr<RelayedCall> call) {
+  co_await environment_.scheduler.sleep_for(delay);
   if (call->promise.get_future().is_ready()) co_return;
   const Duration timeout = request.timeout_ms() * 1ms - delay;
   std::vector<std::string> addresses;
-  if (limit.try_consume(environment.scheduler.now()))
-    addresses = draw_relay_addresses(directory, environment.random);
+  if (relay_limit_.try_consume(environment_.scheduler.now())) addresses = draw_relay_addresses();
   for (const std::string& address : addresses) {
     ++call->pending_count;
-    environment.transport
+    environment_.transport
         .call_method(address, request.GetTypeName(), request.SerializeAsString(), timeout)
         .then(std::bind_front(&RelayedCall::add_reply, call));
   }
   call->add_reply(Error{ErrorCode::kUnknownOutcome, request.node_id() + " does not answer"});
 }
 
-}  // namespace
+std::vector<std::string> RelayTransport::draw_relay_addresses() {
+  if (std::exchange(directory_version_, directory_.get_version()) != directory_.get_version())
+    relay_addresses_ = choose_relay_candidates(directory_);
+  std::vector<std::string> addresses = relay_addresses_;
+  std::ranges::shuffle(addresses, environment_.random);
+  addresses.resize(std::min(addresses.size(), kRelayCount));
+  return addresses;
+}
 
 void serve_relay_requests(Environment environment, const NodeDirectory& directory) {
   environment.transport.set_method_handler(
@@ -97,8 +118,7 @@ Transport::Reply RelayTransport::call_method(const std::string& address, const s
         if (reply) record_round_trip(address, environment_.scheduler.now() - start_time);
         call->add_reply(std::move(reply));
       });
-  call_relays(environment_, directory_, relay_limit_, std::move(relay_request),
-              kRelayDelay + extension, call);
+  call_relays(std::move(relay_request), kRelayDelay + extension, call);
   return call->promise.get_future();
 }
 

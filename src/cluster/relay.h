@@ -15,7 +15,8 @@ pb::RelayRequest make_relay_request(const std::string& node_id, const std::strin
                                     std::string request, Duration timeout);
 
 /// Calls a node directly and, if it has not answered after kRelayDelay, through two coordinators as
-/// well. Requests can thus be repeated and reordered. Must live as long as the event loop runs.
+/// well. Those are of a fixed three, so that slow calls open few connections. Requests can thus be
+/// repeated and reordered. Must live as long as the event loop runs.
 ///
 /// If the node's direct replies have just been slow, one of the two nodes is short of CPU time, and
 /// copies or retries would add to that. The delay and the call's timeout are then both extended, by
@@ -42,6 +43,10 @@ class RelayTransport final : public Transport {
     Time expiry_time;
   };
 
+  struct RelayedCall;
+
+  Detached call_relays(pb::RelayRequest request, Duration delay, std::shared_ptr<RelayedCall> call);
+  std::vector<std::string> draw_relay_addresses();
   void record_round_trip(const std::string& node_id, Duration duration);
   [[nodiscard]] Duration compute_extension(const std::string& node_id) const;
 
@@ -49,6 +54,9 @@ class RelayTransport final : public Transport {
   const NodeDirectory& directory_;
   /// In an overload every call is slow, and relaying them all would add to it.
   TokenBucket relay_limit_{100, 200};
+  /// The coordinators that this node uses as relays, as of `directory_version_`.
+  std::vector<std::string> relay_addresses_;
+  std::optional<uint64_t> directory_version_;
   /// By node id. Has only those that cause an extension.
   std::map<std::string, RoundTrip> slow_round_trips_;
 };

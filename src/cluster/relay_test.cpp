@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include <list>
+
 #include "cluster/test_node.h"
 
 namespace cuckoo::cluster {
@@ -54,6 +56,25 @@ TEST_F(RelayTest, TimeoutIsNormalSoonAfterTheLastSlowReply) {
   EXPECT_TRUE(call_with_delay(50ms));
   world.run_for(600ms);
   EXPECT_FALSE(call_with_delay(kCallTimeout + 1ms));
+}
+
+TEST_F(RelayTest, NodeUsesThreeOfManyCoordinators) {
+  std::list<TestNode> coordinators;
+  std::set<const TestNode*> used_coordinators;
+  for (int index = 0; index < 30; ++index) {
+    TestNode& node = coordinators.emplace_back(simulation, "coordinator-" + std::to_string(index),
+                                               pb::NODE_ROLE_COORDINATOR);
+    node.node.transport.set_handler<pb::RelayRequest>([&, used = &node](pb::RelayRequest request) {
+      used_coordinators.insert(used);
+      return make_ready_future(Result(std::move(request)));
+    });
+  }
+  world.run_for(2s);
+  simulation.network.add_partition({"caller"}, {"callee"});
+  for (int index = 0; index < 50; ++index) EXPECT_TRUE(call_with_delay(1ms));
+  EXPECT_GE(used_coordinators.size(), 2);
+  EXPECT_LE(used_coordinators.size(), 3);
+  world.kill_all();
 }
 
 TEST_F(RelayTest, SlowNodeIsStillReachedAcrossAPartition) {

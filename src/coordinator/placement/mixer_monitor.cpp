@@ -13,6 +13,8 @@ constexpr Duration kPollTimeout = 1s;
 constexpr Duration kRelayProbeDelay = 300ms;
 constexpr Duration kMaxRelayProbeDelay = 800ms;
 constexpr Duration kRelayProbeTimeout = 200ms;
+/// A mixer's neighbors on the ring already have connections to it.
+constexpr size_t kRelayCandidateCount = 12;
 constexpr Duration kMinPollInterval = 250ms;
 /// Bounds one coordinator to 500 polls a second in a large cluster.
 constexpr Duration kPollIntervalPerMixer = 2ms;
@@ -165,6 +167,14 @@ std::string MixerMonitor::draw_relay_address(const Mixer& target) {
     if (mixer->load && mixer.get() != &target) relays.push_back(mixer.get());
   }
   if (relays.empty()) return "";
+  if (relays.size() > kRelayCandidateCount) {
+    const auto get_ring_distance = [&](const Mixer* mixer) {
+      const auto [first, last] = std::minmax(mixer->ring_index, target.ring_index);
+      return std::min(last - first, first + mixers_.size() - last);
+    };
+    std::ranges::stable_sort(relays, {}, get_ring_distance);
+    relays.resize(kRelayCandidateCount);
+  }
   // The half that has answered last is the least likely to have failed together with `target`.
   std::ranges::stable_sort(relays, std::greater(), &Mixer::load_time);
   return relays[environment_.random.draw_index((relays.size() + 1) / 2)]->node.rpc_address();
