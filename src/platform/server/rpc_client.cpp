@@ -10,6 +10,7 @@ namespace {
 /// Ends an attempt before the kernel's SYN backoff can delay recovery by much.
 constexpr Duration kConnectTimeout = 1500ms;
 constexpr Duration kLivenessInterval = 500ms;
+constexpr std::string_view kSilenceReason = "the peer stopped responding";
 constexpr size_t kMaxUnsentBytes = 2 * Transport::kMaxMessageBytes;
 /// A batch is encrypted as a whole, and then copied to the kernel.
 constexpr size_t kWriteBatchBytes = 64 << 10;
@@ -35,7 +36,7 @@ Future<> RpcClient::run_connection(platform::Connector& connector, platform::Tls
   schedule_write();
   monitor_liveness();
   Future<Error> reading = read_frames(stream_, std::bind_front(&RpcClient::handle_frame, this),
-                                      [this] { silent_check_count_.reset(); });
+                                      std::bind_front(&RpcClient::record_input, this));
   const Error error = co_await reading;
   close("connection lost: " + error.message);
   co_return Unit();
@@ -101,7 +102,7 @@ Future<Status> RpcClient::write_batch() {
   std::vector<std::string_view> parts{output_};
   size_t batch_size = 0;
   for (auto entry = calls_.upper_bound(last_sent_call_id_);
-       entry != calls_.end() && batch_size < kWriteBatchBytes; ++entry) {
+       entry != calls_.end() && batch_size < kWriteBatchBytes && !is_peer_silent(); ++entry) {
     const Request& request =
         requests.emplace_back(*std::exchange(entry->second.unsent_request, std::nullopt));
     parts.emplace_back(request.frame_start);
@@ -117,8 +118,7 @@ Future<Status> RpcClient::write_batch() {
 
 Detached RpcClient::write_requests() {
   const auto self = shared_from_this();
-  while (!is_closed_ &&
-         (!output_.empty() || calls_.upper_bound(last_sent_call_id_) != calls_.end())) {
+  while (!is_closed_ && (!output_.empty() || has_sendable_request())) {
     silent_check_count_ = silent_check_count_.value_or(0);
     Future<Status> writing = write_batch();
     const Status status = co_await writing;
@@ -158,9 +158,14 @@ Detached RpcClient::monitor_liveness() {
     // Aligned, so that all connections share one wake-up.
     co_await loop_.sleep_for(kLivenessInterval -
                              loop_.now().time_since_epoch() % kLivenessInterval);
-    if (silent_check_count_ && ++*silent_check_count_ > kSilenceTimeout / kLivenessInterval) {
-      close("the peer stopped responding");
-    } else if (silent_check_count_ || !calls_.empty()) {
+    if (silent_check_count_) ++*silent_check_count_;
+    if (is_peer_silent()) {
+      const Duration silence = kLivenessInterval * *silent_check_count_;
+      if (silence > kAcknowledgedSilenceTimeout || stream_->get_send_queue_bytes() != 0)
+        co_return close(kSilenceReason);
+      if ((silence - kLivenessInterval) % kSilenceTimeout == 0s) fail_calls(kSilenceReason);
+    }
+    if (silent_check_count_ || !calls_.empty()) {
       append_frame({.kind = RpcFrame::Kind::kKeepAlive}, output_);
       schedule_write();
     } else if (loop_.now() - last_call_time_ > kIdleTimeout) {
@@ -169,10 +174,31 @@ Detached RpcClient::monitor_liveness() {
   }
 }
 
+void RpcClient::record_input() {
+  const bool was_silent = is_peer_silent();
+  silent_check_count_.reset();
+  if (was_silent) schedule_write();
+}
+
+bool RpcClient::is_peer_silent() const {
+  return silent_check_count_.value_or(0) > kSilenceTimeout / kLivenessInterval;
+}
+
+bool RpcClient::has_sendable_request() const {
+  return !is_peer_silent() && calls_.upper_bound(last_sent_call_id_) != calls_.end();
+}
+
+// A caller can start another call from its callback.
+void RpcClient::fail_calls(std::string_view reason) {
+  const uint64_t last_call_id = last_call_id_;
+  while (!calls_.empty() && calls_.begin()->first <= last_call_id)
+    fail_call(calls_.begin()->first, reason);
+}
+
 void RpcClient::close(std::string_view reason) {
   is_closed_ = true;
   if (stream_) stream_->close();
-  while (!calls_.empty()) fail_call(calls_.begin()->first, reason);
+  fail_calls(reason);
 }
 
 }  // namespace cuckoo::platform

@@ -12,8 +12,12 @@ namespace cuckoo::platform {
 /// The calling side of one connection. Once it has closed, it is replaced instead of reopened.
 class RpcClient : public std::enable_shared_from_this<RpcClient> {
  public:
-  /// A peer that owes a reply and sends nothing for this long is disconnected.
+  /// If a peer owes a reply and sends nothing for this long, its calls fail, and no request is sent
+  /// until it sends again. It is disconnected unless its kernel has acknowledged everything.
   static constexpr Duration kSilenceTimeout = 2s;
+  /// Such a peer is slow, and a new handshake would add to its load. But the acknowledgements can
+  /// be those of a proxy.
+  static constexpr Duration kAcknowledgedSilenceTimeout = 10s;
   static constexpr Duration kIdleTimeout = 60s;
 
   RpcClient(platform::EventLoop& loop, std::string address, const RpcFrame& hello);
@@ -51,6 +55,10 @@ class RpcClient : public std::enable_shared_from_this<RpcClient> {
   void expire_calls();
   void fail_call(uint64_t call_id, std::string_view reason);
   Detached monitor_liveness();
+  void record_input();
+  [[nodiscard]] bool is_peer_silent() const;
+  [[nodiscard]] bool has_sendable_request() const;
+  void fail_calls(std::string_view reason);
   void close(std::string_view reason);
 
   platform::EventLoop& loop_;

@@ -145,6 +145,23 @@ TEST_F(TlsTransportTest, ReconnectsToARestartedServer) {
   EXPECT_THAT(server->node.requests, testing::ElementsAre("d"));
 }
 
+TEST_F(TlsTransportTest, KeepsTheConnectionToAStalledServerAndSendsItNoMoreRequests) {
+  ASSERT_TRUE(wait_for(call_echo("first")));
+  is_frozen = true;
+  EXPECT_EQ(wait_for(call_echo("sent")).error().code, ErrorCode::kUnknownOutcome);
+  EXPECT_EQ(wait_for(call_echo("unsent", 10ms)).error().code, ErrorCode::kUnavailable);
+  Transport::Reply held_call = call_echo("held");
+  is_frozen = false;
+  EXPECT_TRUE(wait_for(held_call));
+  EXPECT_THAT(server->node.requests, testing::ElementsAre("first", "sent", "held"));
+  Metrics metrics;
+  client.transport.collect_metrics(metrics);
+  EXPECT_EQ(std::ranges::find(metrics, "cuckoo_rpc_connection_attempts_total",
+                              &Metrics::value_type::name)
+                ->value,
+            1);
+}
+
 TEST_F(TlsTransportTest, BoundsTheQueueToAFrozenServerAndDisconnectsIt) {
   EXPECT_TRUE(wait_for(call_echo("first")));
   is_frozen = true;
