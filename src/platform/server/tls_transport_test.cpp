@@ -156,10 +156,10 @@ TEST_F(TlsTransportTest, KeepsTheConnectionToAStalledServerAndSendsItNoMoreReque
   EXPECT_THAT(server->node.requests, testing::ElementsAre("first", "sent", "held"));
   Metrics metrics;
   client.transport.collect_metrics(metrics);
-  EXPECT_EQ(std::ranges::find(metrics, "cuckoo_rpc_connection_attempts_total",
-                              &Metrics::value_type::name)
-                ->value,
-            1);
+  EXPECT_EQ(
+      std::ranges::find(metrics, "cuckoo_rpc_connection_attempts_total", &Metrics::value_type::name)
+          ->value,
+      1);
 }
 
 TEST_F(TlsTransportTest, BoundsTheQueueToAFrozenServerAndDisconnectsIt) {
