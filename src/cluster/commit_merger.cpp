@@ -53,9 +53,10 @@ class MergePlan {
 };
 
 /// A room's creation claims keys under a lease. While etcd is slow it is offered to several mixers,
-/// all but one of which conflict.
+/// all but one of which conflict. A room's deletion has a lease too, but only one writer.
 bool is_likely_to_fail(const Transaction& transaction) {
-  return std::ranges::any_of(transaction.puts, &Transaction::Put::lease_id);
+  return transaction.deletes.empty() &&
+         std::ranges::any_of(transaction.puts, &Transaction::Put::lease_id);
 }
 
 void append_transaction(const Transaction& transaction, Transaction& merged,

@@ -82,6 +82,17 @@ TEST_F(CommitMergerTest, ConflictOfALeasedClaimDoesNotSeparateTheOthers) {
   EXPECT_EQ(*outcomes[0], *outcomes[2]);
 }
 
+TEST_F(CommitMergerTest, DeletionThatLeavesALeasedKeyIsMerged) {
+  const LeaseId lease_id = *world.wait_for(store.grant_lease(10s));
+  const Revision revision = *world.wait_for(store.commit(make_swap("room")));
+  const auto outcomes = commit_concurrently({make_swap("a"),
+                                             {.conditions = {{"room", revision}},
+                                              .puts = {{"closed", "results", lease_id}},
+                                              .deletes = {"room"}}});
+  EXPECT_EQ(*outcomes[0], *outcomes[1]);
+  EXPECT_EQ(read_entry("room").revision, 0);
+}
+
 TEST_F(CommitMergerTest, OnlyOneOfTwoSwapsOfAKeyCommits) {
   const auto outcomes = commit_concurrently({make_swap("a"), make_swap("a")});
   EXPECT_EQ(std::ranges::count_if(outcomes, [](const auto& outcome) { return !!outcome; }), 1);
