@@ -203,6 +203,8 @@ store::WriterStatus WriterThreadSet::get_status() const {
 }
 
 bool WriterThreadSet::is_room_blocked(RoomId room_id) const {
+  // Every check of a quiet room asks this, and the lookup of its writer misses the cache.
+  if (!get_blocked_groups()[store::get_group_index(room_id)]) return false;
   const WriterThread* writer = find_writer_(room_id);
   return writer != nullptr &&
          writer->get_blocked_groups(scheduler_.now())[store::get_group_index(room_id)];
