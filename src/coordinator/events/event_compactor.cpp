@@ -1,5 +1,7 @@
 #include "coordinator/events/event_compactor.h"
 
+#include <deque>
+
 #include "base/log.h"
 
 namespace cuckoo::coordinator {
@@ -8,7 +10,9 @@ namespace {
 /// Together, these merge up to 9,600 keys a second. The peak writes 2,500.
 constexpr Duration kLogMaintenanceInterval = 100ms;
 constexpr size_t kMaxConcurrentRewrites = 16;
-constexpr Duration kHistoryCompactionInterval = 60s;
+constexpr Duration kHistoryCompactionInterval = 10s;
+/// etcd advances an idle watch every 10 s.
+constexpr size_t kRetainedIntervalCount = 3;
 constexpr Duration kArchiveSweepInterval = 60s;
 /// While the object store fails, etcd and the indexers hold up to this many times the capacity.
 constexpr size_t kMaxCapacityFactor = 4;
@@ -110,12 +114,20 @@ Detached EventCompactor::sweep_archive() {
 }
 
 // Every command rewrites a room's record, so etcd's history grows by 8 MB a second at the peak.
+// A watch that resumes from a compacted revision must list its keys again. So only intervals with
+// writes count, and a stall of etcd brings no watch closer to that.
 Detached EventCompactor::compact_history() {
-  for (;;) {
-    const std::string incarnation = mirror_.get_incarnation();
-    const cluster::Revision revision = mirror_.get_end_revision();
+  std::string incarnation;
+  for (std::deque<cluster::Revision> revisions;;) {
     co_await environment_.scheduler.sleep_for(kHistoryCompactionInterval);
-    if (!is_first_indexer() || incarnation != mirror_.get_incarnation() || revision == 0) continue;
+    if (std::exchange(incarnation, mirror_.get_incarnation()) != mirror_.get_incarnation())
+      revisions.clear();
+    if (mirror_.get_end_revision() <= (revisions.empty() ? 0 : revisions.back())) continue;
+    revisions.push_back(mirror_.get_end_revision());
+    if (revisions.size() <= kRetainedIntervalCount) continue;
+    const cluster::Revision revision = revisions.front();
+    revisions.pop_front();
+    if (!is_first_indexer()) continue;
     const Status status = co_await environment_.key_value_store.compact_history(revision);
     if (!status) log_warning("cannot compact etcd's history: {}", status.error().message);
   }

@@ -174,6 +174,19 @@ TEST_F(EventFeedTest, CursorSurvivesIfTheOnlyConnectedIndexerRestartsAfterCompac
   expect_event_count(cursor, 1);
 }
 
+TEST_F(EventFeedTest, EtcdKeepsBetween30And40SecondsOfHistory) {
+  simulation.etcd.disable_auto_compaction();
+  const simulator::KeySpace& key_space = simulation.etcd.get_key_space();
+  std::deque<cluster::Revision> revisions;
+  for (int second = 0; second < 120; ++second, world.run_for(1s)) {
+    ASSERT_TRUE(simulation.etcd.get_key_space().commit({.puts = {{"key", "value"}}}));
+    revisions.push_front(key_space.get_revision());
+    if (second < 60) continue;
+    EXPECT_TRUE(key_space.get_changes("", revisions[29])) << second;
+    EXPECT_FALSE(key_space.get_changes("", revisions[50])) << second;
+  }
+}
+
 TEST_F(EventFeedTest, ForeignCursorIsAConflictAndAMalformedOneIsInvalid) {
   const std::string cursor = get_cursor();
   const std::string revision = cursor.substr(cursor.find('-') + 1);
