@@ -1,0 +1,59 @@
+# Waves of stops, and control threads that lack CPU time
+
+Real runs are of `control_plane_benchmark` on six cores of a shared Intel machine, with etcd and the stores on tmpfs. "Before" is dc825b97.
+
+## What a take costs at its end
+
+| Step | Writer | etcd writes | Needed for |
+|---|---|---|---|
+| The stop | Mixer | 1, and a rewrite if its position has expired | One order of commands |
+| `seal_take` | Mixer | 1 | Mixers stop accepting the take's frames |
+| The seal's key: created, decided, deleted | Store | 3 | One winner among concurrent seals |
+| `finish_take` | Mixer | 1 | The event that members and the feed get |
+| The close, and the record's deletion | Mixer | 2, once per room | Retries find their results |
+
+Only the stop and the close have a caller with a limit of 1 s. The other five or six writes have 30 s or more, but competed equally.
+At the end of the peak's workload, 2,000 rooms stop and close each second for 20 s: 16,000 writes a second (calculated), of which 4,000 are commands.
+No write was removed. The seal's three are its consensus, and a change of that needs its model first.
+
+## Slowness created work in three ways
+
+**1. Slow consents rewrote a command without end.** A position is 620 ms ahead when its write has committed, and must be announced 450 ms ahead. The two consents are sequential, and each may take 160 ms.
+So consents of 85 ms each succeeded, came too late, and caused a rewrite, which met the same delay. Positions now also allow for the longest consent of the last second, if that took over 60 ms.
+Two slow standbys also failed in turns, because a failure was forgotten after 500 ms. A failure now renews the room's other one.
+
+`SlowControlTest` (simulated) lets each control thread run only at intervals, while 12 rooms seek. Cells are writes per seek; mean latency in s; seeks that failed:
+
+| Interval, ms | Before | With the allowance | And renewed failures |
+|---|---|---|---|
+| 40 | 1.0; 0.15; 0 | 1.0; 0.15; 0 | The same |
+| 80 | 2.5; 0.77; 0 | 1.2; 0.39; 0 | 1.2; 0.37; 0 |
+| 100 | 6.3; 2.3; 2 | 1.3; 0.52; 0 | The same |
+| 130 | 11.2; 4.4; 5 | 1.7; 0.92; 0 | 1.8; 0.96; 0 |
+| 200 | 8.0; 4.8; 7 | 2.6; 2.1; 0 | 2.6; 1.9; 0 |
+| 300 | 4.9; 4.8; 5 | 5.4; 5.4; 6 | 2.6; 2.8; 0 |
+
+[command-bursts.md](command-bursts.md) had rejected this, because it widens the time between consent and announcement. That happens only if a consent is quicker than the last second's longest,
+and the position is then later by as much, so a successor has no less time for it.
+
+**2. A late control thread woke every quiet room,** only to advertise that it refuses rooms, and stayed late. `QuietRooms` now keeps each room's `StallRecord`, and sets that health in the task that checks the rooms anyway.
+Rooms also stayed awake on three mixers from their stop until their deletion, so a backlog of seals cost 12 rounds a second for each take. They now sleep once nothing is left to observe.
+An outage of etcd still wakes all rooms, so rounds have a limit: 64 at a time for each mix thread.
+
+**3. Seals queued in etcd before other mixers' commands.** `SealQueue` let a mixer run four seals while one of its own commands was overdue, and did not limit `seal_take`, `finish_take` or deletions.
+With 600 mixers that is no limit at all. `BackgroundWrites` replaces it.
+
+| Window of a mixer's background writes | Outcome |
+|---|---|
+| A share of 512, plus the commits of the last 100 ms | Built first. A mixer's writes commit together, so the window grew in every round trip, whatever the latency. etcd's queue reached 463 and 620 ms with 5 and 600 mixers (simulated) |
+| Each commit adds up to half a write, in proportion to its margin below 200 ms (kept) | The queue stays under 250 ms with both sizes, and the wave takes under 5% longer than etcd's work (simulated) |
+| A permit for the whole seal | Not built: seals that wait for a hung store would hold up the others. The stores' writes follow the rate of `seal_take` |
+| The same window for commands | Not built: coordinators bound those in flight, and a slow disk of etcd would cost each command a third commit's time |
+| A due `seal_take` joins the room's next command | Not built: every close would then start three writes of a store, past the window |
+
+A room's deletion was also kept out of merged transactions, because it has a leased key like a creation. It is merged now.
+
+## The stores
+
+A seal with audio cost three stores 16 ms together (112 takes of 100 s, one profile, with the last appends and the first reads). Listing the take's chunks, three times on each replica, was 15%, and hashing its last blocks 12%. The rest was flat.
+At the peak's end each of 200 stores seals 10 takes a second, so nothing was changed there.
