@@ -182,6 +182,7 @@ TEST_F(ManyCoordinatorsTest, RoomThatCannotBePlacedAgainCostsFewReads) {
 TEST_F(ManyCoordinatorsTest, IndexersKeepTheirRolesWhenEveryLeaseExpires) {
   ASSERT_EQ(count_indexers(), origins.size());
   std::vector<simulator::Network::PartitionId> partition_ids;
+  partition_ids.reserve(kCoordinatorCount);
   for (size_t index = 0; index < kCoordinatorCount; ++index)
     partition_ids.push_back(cut_from_etcd(get_origin(index)));
   world.run_for(10s);
