@@ -42,6 +42,10 @@ Simulated: three mixers of 240 seats at 65%, 470 singers, one run each. Distant 
 The backoff alone took the last row's changes from 49 to 0. The other changes of the mix thread were simulated only together.
 With five mixers at 60%, a crash, a freeze or a cut from the clients gave the same gaps before and after: 105 to 130 ms, and 185 to 200 on distant links.
 
+**The first version made one case worse.** An overloaded standby never backed up a primary whose heartbeats arrived, and it now counted as overloaded for longer.
+With a quarter of every mixer's time stolen, a cut from the clients gave a gap of 520 ms instead of 360. Such a standby now backs up a healthy primary that most members have not heard for 110 ms, which gives 240 ms.
+Eleven other combinations of a crash or cut with a stall or theft were better from the start, but on links of 80 ms each way four of six still exceed 300 ms, with up to 500 (954 before).
+
 On real processes with 585 singers, pauses of 0.15, 0.5 and 2 s gave gaps of 220, 584 and 2,070 ms (measured, one run).
 
 ## Options that were not built

@@ -34,7 +34,7 @@ class Evidence {
   }
 
   [[nodiscard]] bool needs_backup() const {
-    if (standby_.is_overloaded && standby_.primary_silence < kBackupAlarmTimeout) return false;
+    if (standby_.is_overloaded && !is_primary_unreachable()) return false;
     // A primary that works serves a minority of the members through this standby's relay.
     const size_t alarm_count =
         count_streaming([this](const ClientEvidence& client) { return is_alarmed(client); });
@@ -92,6 +92,16 @@ class Evidence {
   [[nodiscard]] bool is_alarmed(const ClientEvidence& client) const {
     return client.alarm_start && (standby_.primary_silence > kBackupTimeout ||
                                   !client.is_alarm_explained_by(standby_.primary_stall));
+  }
+
+  /// True if the primary is not merely slow: this standby or most members have long not heard it.
+  [[nodiscard]] bool is_primary_unreachable() const {
+    if (standby_.primary_silence >= kBackupAlarmTimeout) return true;
+    return !standby_.is_primary_overloaded && standby_.primary_silence <= kBackupTimeout &&
+           is_majority(count_streaming([this](const ClientEvidence& client) {
+             return is_alarmed(client) &&
+                    has_lasted(client, client.alarm_start, kBackupAlarmTimeout);
+           }));
   }
 
   /// A period counts only as far as packets have shown it.

@@ -101,6 +101,14 @@ TEST_F(StandbyPolicyTest, AnOverloadedStandbyBacksUpOnlyAPrimaryThatStaysSilent)
   EXPECT_EQ(choose_after(3, kAlarm, 100ms), kBackUp);
 }
 
+TEST_F(StandbyPolicyTest, AnOverloadedStandbyBacksUpAHealthyPrimaryThatIsCutOffFromItsMembers) {
+  standby_.is_saturated = standby_.is_overloaded = true;
+  EXPECT_EQ(choose_after(3, kAlarm, 100ms), kWatch);
+  EXPECT_EQ(choose_after(3, kAlarm, 120ms), kBackUp);
+  standby_.is_primary_overloaded = true;
+  EXPECT_EQ(choose_after(3, kAlarm, 1s), kWatch);
+}
+
 TEST_F(StandbyPolicyTest, AlarmsFromAStallCountOnlyOnceMembersCouldHaveHeardThePrimaryAgain) {
   standby_.primary_stall = {Time(1h - 70ms), Time(1h + 100ms)};
   EXPECT_EQ(choose_after(3, kConfirmedAlarm, 160ms), kWatch);

@@ -40,6 +40,22 @@ TEST(ThreadedRealTimePolicyTest, MakesASaturatedThreadSleepAndKeepsItsPolicy) {
   });
 }
 
+TEST(ThreadedRealTimePolicyTest, MakesAThreadSleepThatIsSaturatedBecauseItIsKeptOffItsCore) {
+  const std::jthread thread([] {
+    RealTimePolicy policy;
+    const long expected_count = policy.is_permitted() ? 5 : 0;
+    long forced_sleep_count = 0;
+    for (int batch = 0; batch < 2000 && forced_sleep_count < expected_count; ++batch) {
+      // To the policy, this is time that the host takes.
+      std::this_thread::sleep_for(5ms);
+      const long previous_count = count_voluntary_switches();
+      policy.sleep_until(Time());
+      forced_sleep_count += count_voluntary_switches() - previous_count;
+    }
+    EXPECT_GE(forced_sleep_count, expected_count);
+  });
+}
+
 TEST(ThreadedRealTimePolicyTest, OtherThreadsKeepTheirPriorityIfRealTimeIsPermitted) {
   bool is_permitted = false;
   std::jthread([&] { is_permitted = RealTimePolicy().is_permitted(); }).join();
