@@ -8,7 +8,7 @@ namespace cuckoo::test {
 namespace {
 
 /// Returns the allocations of the whole cluster in 20 s, with that many rooms of one absent member.
-/// The control threads stall for `stall_time` in every 250 ms of them.
+/// The control threads stall for `stall_time` in every 200 ms of them.
 double count_idle_allocations(RoomId room_count, Duration stall_time = {}) {
   MixerCluster cluster(0);
   cluster.separates_mix_threads = true;
@@ -21,9 +21,9 @@ double count_idle_allocations(RoomId room_count, Duration stall_time = {}) {
   }
   cluster.run_for(15s);
   const size_t start_count = get_allocation_count();
-  for (Duration elapsed{}; elapsed < 20s; elapsed += 250ms) {
+  for (Duration elapsed{}; elapsed < 20s; elapsed += 200ms) {
     for (MixerHost& host : cluster.mixers) host.node.process.stall_for(stall_time);
-    cluster.run_for(250ms);
+    cluster.run_for(200ms);
   }
   return static_cast<double>(get_allocation_count() - start_count);
 }
@@ -35,31 +35,31 @@ TEST(IdleRoomTest, MakesUnder20AllocationsPerSecondOnItsThreeMixers) {
 
 TEST(IdleRoomTest, StallsOfTheControlThreadWakeNoRoom) {
   const double allocation_count =
-      count_idle_allocations(32, 130ms) - count_idle_allocations(16, 130ms);
+      count_idle_allocations(32, 190ms) - count_idle_allocations(16, 190ms);
   EXPECT_LT(allocation_count / 16 / 20, 20);
 }
 
 TEST(IdleRoomTest, StandbyTakesNoRoomUntilASecondAfterItsLastStall) {
   constexpr RoomId kRoom = 1;
-  MixerCluster cluster(0);
-  cluster.separates_mix_threads = true;
-  for (const char* node_id : {"mixer-0", "mixer-1"}) cluster.mixers.emplace_back(cluster, node_id);
-  cluster.run_for(4s);
-  ASSERT_TRUE(cluster.create_room(kRoom, 2));
-  cluster.add_singer(kRoom, "singer");
-  cluster.run_for(10s);
-  const auto stall_standby = [&](int stall_count) {
-    for (int index = 0; index < stall_count; ++index) {
-      cluster.mixers[1].node.process.stall_for(370ms);
-      cluster.run_for(400ms);
+  // The standby runs one round in 4 s, which would report the stalls too.
+  for (const Duration start_delay : {10s, 11s, 12s, 13s}) {
+    MixerCluster cluster(0);
+    cluster.separates_mix_threads = true;
+    for (const char* node_id : {"mixer-0", "mixer-1"})
+      cluster.mixers.emplace_back(cluster, node_id);
+    cluster.run_for(4s);
+    ASSERT_TRUE(cluster.create_room(kRoom, 2));
+    cluster.add_singer(kRoom, "singer");
+    cluster.run_for(start_delay);
+    cluster.mixers[0].reaches_stores = false;
+    for (Duration elapsed{}; elapsed < 6s; elapsed += 200ms) {
+      cluster.mixers[1].node.process.stall_for(190ms);
+      cluster.run_for(200ms);
     }
-  };
-  stall_standby(5);
-  cluster.mixers[0].reaches_stores = false;
-  stall_standby(15);
-  EXPECT_EQ(&cluster.get_placed_mixer(kRoom, 0), &cluster.mixers[0]);
-  cluster.run_for(3s);
-  EXPECT_EQ(&cluster.get_placed_mixer(kRoom, 0), &cluster.mixers[1]);
+    EXPECT_EQ(&cluster.get_placed_mixer(kRoom, 0), &cluster.mixers[0]);
+    cluster.run_for(3s);
+    EXPECT_EQ(&cluster.get_placed_mixer(kRoom, 0), &cluster.mixers[1]);
+  }
 }
 
 /// Returns the allocations of a mixer in 2 s without etcd, during which no room skips its rounds.

@@ -71,6 +71,7 @@ class FakeTakeWriter final : public store::TakeWriter {
   void release_room(RoomId /*room_id*/) override {}
   Future<Status> seal_take(pb::TakeDescription description) override {
     cluster_.sealed_takes.push_back(std::move(description));
+    if (cluster_.seal_duration > 0s) co_await host_.node.process.sleep_for(cluster_.seal_duration);
     co_return Status();
   }
   [[nodiscard]] bool is_writable(RoomId /*room_id*/) const override { return host_.reaches_stores; }

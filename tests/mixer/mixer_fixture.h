@@ -163,6 +163,8 @@ class MixerCluster {
   /// These two are filled only without stores.
   std::map<MemberId, std::set<Stamp>> saved_stamps;
   std::vector<pb::TakeDescription> sealed_takes;
+  /// Applies only without stores.
+  Duration seal_duration{};
   std::vector<RoomId> registered_room_ids;
   size_t mix_thread_allocation_count = 0;
   /// If set, joins are sent from this node instead of the singer's.
