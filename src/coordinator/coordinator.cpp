@@ -28,6 +28,8 @@
 namespace cuckoo::coordinator {
 namespace {
 
+using cluster::WorkClass;
+
 /// Otherwise thousands of ready clients starve the few sockets that lead to etcd and the mixers. A
 /// relayed commit waits for about six iterations.
 constexpr size_t kMaxRequestsPerLoopIteration = 6;
@@ -210,7 +212,7 @@ class CoordinatorService final : public Coordinator {
   }
 
   Scheduler& scheduler_;
-  RequestLimiter limiter_{scheduler_, kMaxRequestsPerLoopIteration};
+  cluster::RequestLimiter limiter_{scheduler_, kMaxRequestsPerLoopIteration};
   cluster::NodeDirectory& directory_;
   std::unique_ptr<store::StoreClient> replicas_;
   archive::ArchiveGuard bucket_guard_;

@@ -120,6 +120,21 @@ TEST_F(ManyCoordinatorsTest, SlowCommitsCauseFewSecondOffersAndKeyLookups) {
   EXPECT_LT(count_reads(cluster::kRoomPrefix), 0.05 * kRoomCount);
 }
 
+TEST_F(ManyCoordinatorsTest, OverloadedMixersShedNewRoomsAtFewOffersAndReads) {
+  constexpr size_t kRoomCount = 3000;
+  size_t offer_count = 0;
+  for (const auto& [node_id, mixer] : mixers) {
+    mixer->node.transport.set_handler<pb::CreateRoomRequest>([&offer_count](const auto&) {
+      ++offer_count;
+      return make_ready_future<Result<pb::RoomState>>(Error{ErrorCode::kRateLimited, "overload"});
+    });
+  }
+  const auto send = [&](size_t index) { return send_post(index, "/v1/rooms", ""); };
+  EXPECT_EQ(run_calls(kRoomCount, 429, send), kRoomCount);
+  EXPECT_LE(offer_count, 3 * kRoomCount);
+  EXPECT_LT(count_reads(cluster::kRoomCreationPrefix), 0.3 * kRoomCount);
+}
+
 TEST_F(ManyCoordinatorsTest, SilentIndexersCostOneReadPerCommandAndFewPolls) {
   const std::vector<RoomId> room_ids = create_rooms(1);
   for (const std::string& origin : origins) coordinators[origin]->node.process.pause();

@@ -5,6 +5,7 @@
 
 #include "base/log.h"
 #include "cluster/etcd_confirmation.h"
+#include "mixer/admission/request_window.h"
 #include "mixer/admission/seat_cost_meter.h"
 #include "mixer/admission/seat_price.h"
 #include "mixer/link_exchange.h"
@@ -181,8 +182,11 @@ class MixerNode final : public Mixer {
 
   void register_handlers() {
     Transport& transport = environment_.transport;
-    transport.set_handler<pb::CreateRoomRequest>(
-        [this](const pb::CreateRoomRequest& request) { return rooms_.create_room(request); });
+    transport.set_handler<pb::CreateRoomRequest>([this](const pb::CreateRoomRequest& request) {
+      if (!request_window_.has_backlog()) return rooms_.create_room(request);
+      return make_ready_future<Result<pb::RoomState>>(
+          Error{ErrorCode::kRateLimited, "too many commands of admitted rooms are waiting"});
+    });
     transport.set_handler<pb::RecoverRoomRequest>(
         [this](const pb::RecoverRoomRequest& request) { return rooms_.recover_room(request); });
     transport.set_handler<pb::SyncRoomRequest>([this](const pb::SyncRoomRequest& request) {
@@ -199,9 +203,8 @@ class MixerNode final : public Mixer {
     transport.set_handler<pb::RoomCommandRequest>(
         [this](const pb::RoomCommandRequest& request) { return apply_command(request); });
     transport.set_handler<pb::RoomJoinRequest>([this](const pb::RoomJoinRequest& request) {
-      return call_room<pb::JoinGrant>(request.claims().room_id(), [&](RoomController& room) {
-        return room.get_command_handler().join_member(request);
-      });
+      return run_in_window<pb::JoinGrant>(request.claims().room_id(), request,
+                                          &CommandHandler::join_member);
     });
     transport.set_handler<pb::ConsentRequest>([this](const pb::ConsentRequest& request) {
       return call_room<pb::Empty>(request.room_id(), [&](RoomController& room) {
@@ -261,11 +264,26 @@ class MixerNode final : public Mixer {
               fmt::format("this mixer does not hold room {}", format_room_id(room_id))});
   }
 
+  /// A mixer that is not the room's primary refuses `request` at once, however busy it is.
+  template <typename Response, typename Request>
+  Future<Result<Response>> run_in_window(
+      RoomId room_id, const Request& request,
+      Future<Result<Response>> (CommandHandler::*handle_request)(Request)) {
+    const auto start_request = [=, this] {
+      return call_room<Response>(room_id, [&](RoomController& room) {
+        return (room.get_command_handler().*handle_request)(request);
+      });
+    };
+    const RoomController* room = rooms_.find_room(room_id);
+    if (room == nullptr || !room->is_primary()) return start_request();
+    return request_window_.run_request<Response>(cluster::get_request_class(request),
+                                                 start_request);
+  }
+
   Future<Result<pb::RoomEvent>> apply_command(pb::RoomCommandRequest request) {
     const Time start = environment_.scheduler.now();
-    auto reply = call_room<pb::RoomEvent>(request.room_id(), [&](RoomController& room) {
-      return room.get_command_handler().apply_command(request);
-    });
+    auto reply =
+        run_in_window<pb::RoomEvent>(request.room_id(), request, &CommandHandler::apply_command);
     Result<pb::RoomEvent> outcome = co_await reply;
     statistics_.count_command(outcome, environment_.scheduler.now() - start);
     co_return outcome;
@@ -381,6 +399,7 @@ class MixerNode final : public Mixer {
   std::vector<ThreadCounters> counters_;
   std::vector<Time> quarantine_end_times_;
   RoomTable rooms_{context_, threads_};
+  RequestWindow request_window_{environment_.scheduler, options_.threads.size()};
   ControlStatistics statistics_;
 };
 

@@ -99,7 +99,9 @@ Detached RoomAdmission::run_admission(std::shared_ptr<Request> request) {
   Result<pb::RoomState> state = co_await place_room(request, deadline);
   if (state) lookup_budget_.record_success(scheduler.now() - start_time);
   // A full cluster refuses a retry before any mixer has looked at its key.
-  if (!state && scheduler.now() < deadline) co_await return_earlier_room(request);
+  const bool needs_lookup =
+      !state && (!state.has_error(ErrorCode::kRateLimited) || lookup_budget_.try_consume());
+  if (needs_lookup && scheduler.now() < deadline) co_await return_earlier_room(request);
   if (state || scheduler.now() - start_time > kCongestionDelay)
     adjust_concurrency(state || request->is_key_used);
   permits_.release_permit();

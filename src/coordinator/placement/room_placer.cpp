@@ -26,6 +26,8 @@ constexpr int kNewRoomOffersToFullMixers = 2;
 constexpr int kRecoveryOffersToFullMixers = 16;
 /// When all mixers start to refuse at once, a search would otherwise call every one.
 constexpr size_t kMaxOfferCount = 24;
+/// This many overloaded mixers show that the cluster is.
+constexpr int kMaxOverloadedMixerCount = 3;
 
 double get_utilization(const MixerMonitor::Mixer& mixer) {
   // The added seat orders empty mixers by capacity, and makes the result infinite for capacity 0.
@@ -160,7 +162,8 @@ class RoomPlacer::Search : public std::enable_shared_from_this<Search> {
     if (is_finished_) return;
     MixerPointer mixer = choose_mixer(true);
     if (!mixer && full_mixer_offer_limit_-- > 0) mixer = choose_mixer(false);
-    if (!mixer || offered_mixers_.size() == kMaxOfferCount) {
+    if (!mixer || offered_mixers_.size() == kMaxOfferCount ||
+        overloaded_count_ >= kMaxOverloadedMixerCount) {
       if (pending_count_ == 0) finish_search(error_);
       return;
     }
@@ -224,9 +227,13 @@ class RoomPlacer::Search : public std::enable_shared_from_this<Search> {
       environment_.scheduler.schedule_after(
           kOfferTimeout, [search = shared_from_this()] { search->discard_if_refused(); });
     }
-    if (state.has_error(ErrorCode::kNoCapacity)) ++refusal_count_;
+    const bool is_overloaded = state.has_error(ErrorCode::kRateLimited);
+    if (state.has_error(ErrorCode::kNoCapacity) || is_overloaded) ++refusal_count_;
     mixer.refused_seat_count = std::min(mixer.refused_seat_count, seat_count_);
-    if (error_.code != ErrorCode::kNoCapacity) {
+    if (is_overloaded) {
+      ++overloaded_count_;
+      error_ = state.error();
+    } else if (error_.code != ErrorCode::kNoCapacity && overloaded_count_ == 0) {
       error_ = {state.has_error(ErrorCode::kNoCapacity) ? ErrorCode::kNoCapacity
                                                         : ErrorCode::kUnavailable,
                 fmt::format("no mixer admitted a room of {} seats ({}: {})", seat_count_,
@@ -258,6 +265,7 @@ class RoomPlacer::Search : public std::enable_shared_from_this<Search> {
   int full_mixer_offer_limit_;
   std::vector<MixerPointer> offered_mixers_;
   int pending_count_ = 0;
+  int overloaded_count_ = 0;
   size_t refusal_count_ = 0;
   bool is_finished_ = false;
   bool is_refused_ = false;

@@ -29,9 +29,9 @@ class RoomPlacer {
         discarder_(environment, monitor, keys),
         hedge_budget_(environment.scheduler, directory, kHedgeBudget) {}
 
-  /// Resolves by `deadline`. A room that a mixer admits after that is closed again.
-  /// `offer` has the settings, the lease, and the key to claim, if any. The placer keeps the id
-  /// that it currently offers in `offer->room_id`.
+  /// Resolves by `deadline`, with kRateLimited if the mixers are overloaded. A room that a mixer
+  /// admits after that is closed again. `offer` has the settings, the lease, and the key to claim,
+  /// if any. The placer keeps the id that it currently offers in `offer->room_id`.
   Future<Result<pb::RoomState>> create_room(const std::shared_ptr<pb::CreateRoomRequest>& offer,
                                             Time deadline);
 

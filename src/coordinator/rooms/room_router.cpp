@@ -42,16 +42,6 @@ pb::RoomPrimary describe_primary(const VersionedRecord& room) {
   return primary;
 }
 
-WorkClass get_request_class(const pb::RoomCommandRequest& request) {
-  const pb::CommandKind kind = request.command().kind();
-  return kind == pb::COMMAND_SET_SONG || kind == pb::COMMAND_SET_READY ? WorkClass::kJoining
-                                                                       : WorkClass::kSinging;
-}
-
-WorkClass get_request_class(const pb::RoomJoinRequest& request) {
-  return request.join().is_resumption() ? WorkClass::kSinging : WorkClass::kJoining;
-}
-
 }  // namespace
 
 // A delivery makes one lookup and one attempt. If it is slow, it is hedged: it polls the index,
@@ -336,7 +326,7 @@ Future<Result<Response>> RoomRouter::deliver_with_permit(RoomId room_id, Request
                                                          std::optional<RoomTimeEstimate> estimate,
                                                          AbandonmentCheck is_abandoned) {
   const Time deadline = environment_.scheduler.now() + kTimeout;
-  Future<Status> permit = limiter_.start_request(get_request_class(request), is_abandoned);
+  Future<Status> permit = limiter_.start_request(cluster::get_request_class(request), is_abandoned);
   const Status status = co_await permit;
   if (!status) co_return status.error();
   auto reply = std::make_shared<Delivery<Request, Response>>(

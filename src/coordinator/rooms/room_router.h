@@ -1,6 +1,6 @@
 #pragma once
 
-#include "coordinator/http/request_limiter.h"
+#include "cluster/request_limiter.h"
 #include "coordinator/index/room_locator.h"
 #include "coordinator/recovery/room_recovery.h"
 #include "coordinator/retry_budget.h"
@@ -65,7 +65,7 @@ class RoomRouter {
   MixerMonitor& monitor_;
   RoomLocator& locator_;
   RoomRecovery& recovery_;
-  RequestLimiter limiter_{environment_.scheduler, kMaxConcurrentDeliveries};
+  cluster::RequestLimiter limiter_{environment_.scheduler, kMaxConcurrentDeliveries};
   RetryBudget hedge_budget_;
   RetryBudget read_budget_;
 };

@@ -4,8 +4,9 @@
 #include <functional>
 
 #include "base/semaphore.h"
+#include "protocol/mixer_rpc.pb.h"
 
-namespace cuckoo::coordinator {
+namespace cuckoo::cluster {
 
 /// In the order in which queued requests are served.
 enum class WorkClass {
@@ -15,6 +16,16 @@ enum class WorkClass {
   kJoining,
   kNewRoom,
 };
+
+inline WorkClass get_request_class(const pb::RoomCommandRequest& request) {
+  const pb::CommandKind kind = request.command().kind();
+  return kind == pb::COMMAND_SET_SONG || kind == pb::COMMAND_SET_READY ? WorkClass::kJoining
+                                                                       : WorkClass::kSinging;
+}
+
+inline WorkClass get_request_class(const pb::RoomJoinRequest& request) {
+  return request.join().is_resumption() ? WorkClass::kSinging : WorkClass::kJoining;
+}
 
 /// Bounds the requests in progress, and queues the others. The queue absorbs a burst or an etcd
 /// election. Once it has been non-empty for longer, requests time out before clients hedge them.
@@ -61,6 +72,7 @@ class RequestLimiter {
   }
 
   void finish_request() { permits_.release_permit(); }
+  void set_max_request_count(size_t count) { permits_.set_permit_count(count); }
 
   [[nodiscard]] bool is_overloaded() const { return has_queued_for(kLastRank, kBurstQueueTimeout); }
   /// True if the requests that are already admitted need all the capacity.
@@ -92,4 +104,4 @@ class RequestLimiter {
   std::array<Queue, kLastRank + 1> queues_;
 };
 
-}  // namespace cuckoo::coordinator
+}  // namespace cuckoo::cluster

@@ -1,10 +1,10 @@
-#include "coordinator/http/request_limiter.h"
+#include "cluster/request_limiter.h"
 
 #include <gtest/gtest.h>
 
 #include "harness/simulator/simulation.h"
 
-namespace cuckoo::coordinator {
+namespace cuckoo::cluster {
 namespace {
 
 /// Requests take 100 ms, so the limiter passes 2,560 a second.
@@ -112,4 +112,4 @@ TEST_F(RequestLimiterTest, KeepsSheddingAfterTheQueueWasBrieflyEmpty) {
 }
 
 }  // namespace
-}  // namespace cuckoo::coordinator
+}  // namespace cuckoo::cluster

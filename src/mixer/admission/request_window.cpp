@@ -1,0 +1,44 @@
+#include "mixer/admission/request_window.h"
+
+#include <algorithm>
+
+namespace cuckoo::mixer {
+namespace {
+
+/// Above the two commits that a command may take while etcd is within its promised latency.
+constexpr Duration kSlowRequestLatency = 1200ms;
+/// A request that is quicker widens the window by one, which doubles it in each round trip.
+constexpr Duration kQuickRequestLatency = kSlowRequestLatency / 2;
+constexpr double kSlowShareSampleWeight = 1.0 / 8;
+/// A request whose room is removed may never resolve.
+constexpr Duration kMaxPermitAge = 5s;
+
+}  // namespace
+
+void RequestWindow::hold_permit(const Promise<bool>& is_successful) {
+  ++running_count_;
+  scheduler_.schedule_after(kMaxPermitAge, [is_successful] { is_successful.resolve(false); });
+  is_successful.get_future().then([this, start_time = scheduler_.now()](bool has_succeeded) {
+    resize_window(start_time, has_succeeded);
+    --running_count_;
+    limiter_.finish_request();
+  });
+}
+
+void RequestWindow::resize_window(Time start_time, bool is_successful) {
+  const Duration latency = scheduler_.now() - start_time;
+  const bool is_slow = latency > kSlowRequestLatency;
+  if (!is_slow && !is_successful) return;
+  slow_share_ += kSlowShareSampleWeight * ((is_slow ? 1 : 0) - slow_share_);
+  // A few slow requests wait for something of their own, such as a store. A request from before the
+  // last decrease does not show its effect.
+  if (is_slow && slow_share_ > 0.5 && start_time >= shrink_time_) {
+    size_ = std::max(min_size_, std::min(size_, running_count_) / 2);
+    shrink_time_ = scheduler_.now();
+  } else if (latency < kQuickRequestLatency) {
+    size_ = std::min(size_ + 1, kMaxSize);
+  }
+  limiter_.set_max_request_count(size_);
+}
+
+}  // namespace cuckoo::mixer

@@ -1,0 +1,51 @@
+#pragma once
+
+#include "cluster/request_limiter.h"
+
+namespace cuckoo::mixer {
+
+/// Bounds the commands and joins that a mixer has in progress, once most of them are slow. Without
+/// a bound, an overload makes every request outlast its caller's timeout. The coordinators cannot
+/// set it: each sees too few requests, and one slow mixer would use up their permits
+/// (journal/retry-budgets.md). Must live as long as the event loop runs.
+class RequestWindow {
+ public:
+  static constexpr size_t kMinSizePerThread = 16;
+
+  RequestWindow(Scheduler& scheduler, size_t thread_count)
+      : scheduler_(scheduler), min_size_(kMinSizePerThread * thread_count) {}
+
+  /// Calls `start_request` once the window has space, or fails with kRateLimited.
+  template <typename Response>
+  Future<Result<Response>> run_request(cluster::WorkClass work_class,
+                                       std::function<Future<Result<Response>>()> start_request) {
+    const Status status = co_await limiter_.start_request(work_class);
+    if (!status) co_return status.error();
+    const Promise<bool> is_successful;
+    hold_permit(is_successful);
+    Result<Response> response = co_await start_request();
+    is_successful.resolve(static_cast<bool>(response));
+    co_return std::move(response);
+  }
+
+  /// True while requests queue, so that a new room's would only lengthen the queue.
+  [[nodiscard]] bool has_backlog() const { return limiter_.has_backlog(); }
+
+ private:
+  static constexpr size_t kMaxSize = 4096;
+
+  /// Releases the caller's permit once `is_successful` resolves, or after a timeout.
+  void hold_permit(const Promise<bool>& is_successful);
+  void resize_window(Time start_time, bool is_successful);
+
+  Scheduler& scheduler_;
+  const size_t min_size_;
+  size_t size_ = kMaxSize;
+  size_t running_count_ = 0;
+  /// A moving average over the requests that were slow or succeeded.
+  double slow_share_ = 0;
+  Time shrink_time_ = Time::min();
+  cluster::RequestLimiter limiter_{scheduler_, kMaxSize};
+};
+
+}  // namespace cuckoo::mixer
