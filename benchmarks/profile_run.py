@@ -24,8 +24,8 @@ TRACE_PERIOD_S = 0.0005
 MAX_SAMPLE_INTERVAL_S = 3 * TRACE_PERIOD_S
 # A mix is due 3 ms before its deadline, and is late 5 ms after it.
 MIN_LATE_CYCLE_S = 0.008
-# A mix thread without rooms sleeps for 50 ms, and one with rooms for at most this long.
-MAX_SLEEP_S = 0.0045
+# Of a mix thread without rooms.
+IDLE_SLEEP_S = 0.05
 
 # The first stage of a thread whose pattern matches a sample's call chain or library gets it.
 STAGE_PATTERNS = {
@@ -154,14 +154,17 @@ def find_long_cycles(path, thread_cores):
     """The causes are "stall" if the CPU ran nothing, and else "own" or "other" by the thread."""
     pattern = re.compile(r"\s*(.*?)\s+(-?\d+) \[(\d+)\]\s+([\d.]+):\s+(\S+) ?(.*)")
     cycles, sample_times, long_cycles = {}, {}, []
-    for line in read_recording(path, "comm,tid,cpu,time,ip,sym", "--show-switch-events"):
+    for line in read_recording(path, "comm,tid,cpu,time,ip,sym", "--show-switch-events",
+                               "--show-lost-events"):
         if not (match := pattern.match(line)):
             continue
         name, thread_id, core, now, event, detail = match.groups()
         core, now = int(core), float(now)
         is_mix_thread = thread_cores.get(int(thread_id)) == core
         cycle = cycles.get(core)
-        if not event.startswith("PERF_RECORD_SWITCH"):
+        if event.startswith("PERF_RECORD_LOST"):
+            cycles.pop(core, None)
+        elif not event.startswith("PERF_RECORD_SWITCH"):
             interval = now - sample_times.get(core, now)
             sample_times[core] = now
             cause = "own" if is_mix_thread else "other"
@@ -171,9 +174,7 @@ def find_long_cycles(path, thread_cores):
         elif is_mix_thread and detail.startswith("OUT") and "preempt" not in detail:
             if cycle and MIN_LATE_CYCLE_S < now - cycle.start_time and cycle.shares:
                 cycle.duration = now - cycle.start_time
-                idle_time = sum(seconds for key, seconds in cycle.shares.items()
-                                if key[:2] == ("other", "swapper"))
-                if idle_time < MAX_SLEEP_S:
+                if abs(cycle.duration - IDLE_SLEEP_S) > TRACE_PERIOD_S:
                     long_cycles.append(cycle)
             cycles[core] = Cycle(core, now)
     return long_cycles
