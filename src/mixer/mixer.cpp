@@ -50,7 +50,7 @@ class MixerNode final : public Mixer {
                             writer_callbacks);
       writers_.add_writer(threads_.back().get_writer());
       copy_counters(index);
-      if (options_.read_mix_thread_cpu_time) measure_seat_cost(index);
+      if (options_.threads[index].read_busy_time) measure_seat_cost(index);
       exchange_messages(threads_.back());
     }
     take_writer_->set_other_writers(writers_);
@@ -321,10 +321,10 @@ class MixerNode final : public Mixer {
     const auto seat_limit = static_cast<int>(options_.thread_seat_limit);
     const auto sample = std::make_shared<SeatCostMeter::Sample>();
     const MixThread::Task task = [sample, seat_limit,
-                                  read_cpu_time = options_.read_mix_thread_cpu_time](
+                                  read_busy_time = options_.threads[thread_index].read_busy_time](
                                      MixThread& thread, Time now) {
       const int64_t free_seat_count = thread.get_context().overload.get_free_channel_count();
-      *sample = {now, read_cpu_time(), static_cast<int>(seat_limit - free_seat_count)};
+      *sample = {now, read_busy_time(), static_cast<int>(seat_limit - free_seat_count)};
     };
     for (SeatCostMeter meter(seat_limit, options_.core_share);;) {
       co_await threads_[thread_index].post_task(task);

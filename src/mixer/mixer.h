@@ -34,6 +34,9 @@ struct MixThreadOptions {
   std::vector<SocketAddress> advertised_addresses;
   /// Without one, the same code runs on the control thread's scheduler, as the simulator needs.
   std::optional<WriterThreadOptions> writer_thread;
+  /// Called on the mix thread, for the time that it has not slept. If it is set, a thread whose
+  /// seats take more time than MixerOptions::thread_seat_limit allows for admits fewer.
+  std::function<Duration()> read_busy_time;
 };
 
 /// Every mixer of a cluster should have the same values.
@@ -60,9 +63,6 @@ struct MixerOptions {
   std::function<uint64_t()> count_browser_datagrams = [] { return 0; };
   /// Returns the CPU time of the calling thread. If it is empty, only seats limit admission.
   std::function<Duration()> read_cpu_time;
-  /// The same, for calls on a mix thread. If it is set, a thread whose seats take more time than
-  /// `thread_seat_limit` allows for admits fewer.
-  std::function<Duration()> read_mix_thread_cpu_time;
   /// Seats that one mix thread can serve on time, failover reserve included.
   uint32_t thread_seat_limit = 0;
   /// The loss for which seats are kept free.

@@ -7,13 +7,13 @@ namespace {
 
 TEST(SeatCostAdmissionTest, AThreadWhoseSeatsCostMoreThanCalibratedRefusesOnlyNewRooms) {
   MixerCluster cluster(0);
-  Duration cpu_time{};
+  Duration busy_time{};
   cluster.edit_options = [&](MixerHost&, mixer::MixerOptions& options) {
-    options.read_mix_thread_cpu_time = [&] { return cpu_time; };
+    options.threads[0].read_busy_time = [&] { return busy_time; };
   };
   const auto run_at_load = [&](int load_percent) {
     for (Duration elapsed{}; elapsed < 5s; elapsed += 10ms) {
-      cpu_time += Duration(10ms) * load_percent / 100;
+      busy_time += Duration(10ms) * load_percent / 100;
       cluster.run_for(10ms);
     }
   };

@@ -143,7 +143,6 @@ Result<mixer::MixerOptions> choose_mixing_options(const config::NodeConfig& conf
   options.silence_timeouts.member += config.extra_silence_timeout_s * 1s;
   options.silence_timeouts.abandoned_song += config.extra_silence_timeout_s * 1s;
   if (options.thread_seat_limit == 0) {
-    options.read_mix_thread_cpu_time = options.read_cpu_time;
     options.thread_seat_limit =
         mixer::compute_thread_seat_limit({.engine_cost_per_member = measure_engine_cost(*engine),
                                           .thread_count = thread_count,
@@ -194,6 +193,10 @@ class MixerService final : public Service {
       if (!addresses) return addresses.error();
       options->threads.push_back({&context.platform.wrap_media_socket(threads_.back()), *addresses,
                                   add_writer_thread(context)});
+      if (context.config.thread_seat_limit == 0) {
+        options->threads.back().read_busy_time =
+            std::bind_front(&platform::MixThread::get_busy_time, &threads_.back());
+      }
     }
     if (const Status status = enable_xdp(context.config.xdp_interface, options->thread_seat_limit);
         !status) {

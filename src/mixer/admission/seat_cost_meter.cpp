@@ -40,8 +40,8 @@ int SeatCostMeter::get_seat_limit() const {
 }
 
 int SeatCostMeter::estimate_seat_limit(const Sample& first, const Sample& last) const {
-  const double load =
-      to_seconds(last.cpu_time - first.cpu_time) / to_seconds(last.time - first.time) / core_share_;
+  const double load = to_seconds(last.busy_time - first.busy_time) /
+                      to_seconds(last.time - first.time) / core_share_;
   if (load < kMinMeasuredLoad) return calibrated_seat_limit_;
   const int seat_count = std::max({first.used_seat_count, last.used_seat_count, 1});
   const double load_per_seat = std::min((load - kFixedLoad) / seat_count,

@@ -7,15 +7,15 @@
 
 namespace cuckoo::mixer {
 
-/// Derives a mix thread's seat limit from the CPU time that its seats take. The calibration at
+/// Derives a mix thread's seat limit from the time that its seats take. The calibration at
 /// start-up sees neither the network device nor the host's other tenants, which can double that
 /// time (journal/seat-price.md).
 class SeatCostMeter {
  public:
   struct Sample {
     Time time;
-    /// Of the mix thread, since its start.
-    Duration cpu_time{};
+    /// How long the mix thread has not slept, since its start.
+    Duration busy_time{};
     /// The seats for which the thread mixes at `time`.
     int used_seat_count = 0;
   };

@@ -9,12 +9,12 @@ class SeatCostMeterTest : public testing::Test {
  protected:
   static constexpr int kCalibratedSeatLimit = 740;
 
-  /// Returns the seat limit after `second_count` seconds, each of which takes `cpu_time`.
-  int run_thread(int seat_count, Duration cpu_time, int second_count = 5) {
+  /// Returns the seat limit after `second_count` seconds, each of which takes `busy_time`.
+  int run_thread(int seat_count, Duration busy_time, int second_count = 5) {
     sample.used_seat_count = seat_count;
     for (int second = 0; second < second_count; ++second) {
       sample.time += 1s;
-      sample.cpu_time += cpu_time;
+      sample.busy_time += busy_time;
       meter.add_sample(sample);
     }
     return meter.get_seat_limit();

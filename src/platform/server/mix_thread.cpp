@@ -71,12 +71,14 @@ Time MixThread::receive_datagrams(MixLoop& mix_loop) {
 }
 
 Time MixThread::run_iteration(MixLoop& mix_loop) {
+  const Time start_time = platform::read_monotonic_clock();
   const Time now = receive_datagrams(mix_loop);
   const Time next_poll_time = std::min(mix_loop.poll(now), now + kMaxSleep);
   if (xdp_socket_) xdp_socket_->flush(now);
   for (const std::unique_ptr<MediaSocket>& socket : sockets_) {
     if (socket) socket->flush();
   }
+  busy_time_ += platform::read_monotonic_clock() - start_time;
   return next_poll_time;
 }
 

@@ -22,6 +22,9 @@ class MixThread final : public DatagramSender {
 
   void send_datagram(const SocketAddress& destination, ByteSpan datagram) override;
 
+  /// The elapsed time of all finished iterations. Unlike CPU time, it includes what the hypervisor
+  /// and interrupts took from them. Call it only from the mix loop.
+  [[nodiscard]] Duration get_busy_time() const { return busy_time_; }
   /// Callable from any thread after start().
   void collect_metrics(Metrics& metrics) const;
   /// With AF_XDP, moves the queue's NAPI thread to this thread's core once the queue is known.
@@ -50,6 +53,7 @@ class MixThread final : public DatagramSender {
   /// As of the last check_receive_queue().
   uint64_t xdp_count_ = 0;
   uint64_t bypass_count_ = 0;
+  Duration busy_time_{};
   clockid_t cpu_clock_{};
   std::jthread thread_;
 };

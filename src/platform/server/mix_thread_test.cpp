@@ -87,6 +87,26 @@ TEST(ThreadedMixThreadTest, ReceivesWhatArrivedDuringAStallBeforeMixing) {
   EXPECT_EQ(count.get(), 2);
 }
 
+TEST(ThreadedMixThreadTest, BusyTimeIncludesAStallThatTakesNoCpuTime) {
+  struct SleepingLoop final : MixLoop {
+    void receive_datagram(Time, const SocketAddress&, ByteSpan) override {}
+    Time poll(Time now) override {
+      if (++poll_count == 1) std::this_thread::sleep_for(20ms);
+      if (poll_count == 2) busy_time.set_value(thread->get_busy_time());
+      return now + 1ms;
+    }
+
+    const MixThread* thread = nullptr;
+    int poll_count = 0;
+    std::promise<Duration> busy_time;
+  } loop;
+  MixThread thread;
+  loop.thread = &thread;
+  std::future<Duration> busy_time = loop.busy_time.get_future();
+  thread.start(loop, 0, {});
+  EXPECT_GE(busy_time.get(), 20ms);
+}
+
 struct ArrivalRecorder final : MixLoop {
   void receive_datagram(Time time, const SocketAddress&, ByteSpan) override {
     arrival_times.push_back(time);
