@@ -399,7 +399,8 @@ class MixerNode final : public Mixer {
   std::vector<ThreadCounters> counters_;
   std::vector<Time> quarantine_end_times_;
   RoomTable rooms_{context_, threads_};
-  RequestWindow request_window_{environment_.scheduler, options_.threads.size()};
+  RequestWindow request_window_{environment_.scheduler,
+                                [this] { return context_.room_counts.primary_count; }};
   ControlStatistics statistics_;
 };
 

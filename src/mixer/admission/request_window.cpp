@@ -7,8 +7,12 @@ namespace {
 
 /// Above the two commits that a command may take while etcd is within its promised latency.
 constexpr Duration kSlowRequestLatency = 1200ms;
-/// A request that is quicker widens the window by one, which doubles it in each round trip.
+/// While requests are quicker, the window doubles in each round trip. Otherwise it grows by a
+/// quarter.
 constexpr Duration kQuickRequestLatency = kSlowRequestLatency / 2;
+/// The least window carries the rooms' usual requests on a network so slow that all of them are.
+constexpr size_t kMinWindowSize = 32;
+constexpr size_t kRoomsPerMinRequest = 4;
 constexpr double kSlowShareSampleWeight = 1.0 / 8;
 /// A request whose room is removed may never resolve.
 constexpr Duration kMaxPermitAge = 5s;
@@ -33,12 +37,15 @@ void RequestWindow::resize_window(Time start_time, bool is_successful) {
   // A few slow requests wait for something of their own, such as a store. A request from before the
   // last decrease does not show its effect.
   if (is_slow && slow_share_ > 0.5 && start_time >= shrink_time_) {
-    size_ = std::max(min_size_, std::min(size_, running_count_) / 2);
+    size_ = std::min(size_, static_cast<double>(running_count_)) / 2;
     shrink_time_ = scheduler_.now();
-  } else if (latency < kQuickRequestLatency) {
-    size_ = std::min(size_ + 1, kMaxSize);
+  } else if (!is_slow) {
+    size_ += latency < kQuickRequestLatency ? 1 : 0.25;
   }
-  limiter_.set_max_request_count(size_);
+  const size_t min_size =
+      std::clamp(count_rooms_() / kRoomsPerMinRequest, kMinWindowSize, kMaxSize);
+  size_ = std::clamp<double>(size_, static_cast<double>(min_size), kMaxSize);
+  limiter_.set_max_request_count(static_cast<size_t>(size_));
 }
 
 }  // namespace cuckoo::mixer

@@ -10,10 +10,9 @@ namespace cuckoo::mixer {
 /// (journal/retry-budgets.md). Must live as long as the event loop runs.
 class RequestWindow {
  public:
-  static constexpr size_t kMinSizePerThread = 16;
-
-  RequestWindow(Scheduler& scheduler, size_t thread_count)
-      : scheduler_(scheduler), min_size_(kMinSizePerThread * thread_count) {}
+  /// `count_rooms` returns the number of rooms of which this mixer is the primary.
+  RequestWindow(Scheduler& scheduler, std::function<size_t()> count_rooms)
+      : scheduler_(scheduler), count_rooms_(std::move(count_rooms)) {}
 
   /// Calls `start_request` once the window has space, or fails with kRateLimited.
   template <typename Response>
@@ -39,8 +38,8 @@ class RequestWindow {
   void resize_window(Time start_time, bool is_successful);
 
   Scheduler& scheduler_;
-  const size_t min_size_;
-  size_t size_ = kMaxSize;
+  const std::function<size_t()> count_rooms_;
+  double size_ = kMaxSize;
   size_t running_count_ = 0;
   /// A moving average over the requests that were slow or succeeded.
   double slow_share_ = 0;

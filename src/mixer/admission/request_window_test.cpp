@@ -37,9 +37,10 @@ class RequestWindowTest : public testing::Test {
     }
   }
 
+  size_t room_count = 0;
   simulator::World world;
   simulator::Process& process = world.create_process("mixer");
-  RequestWindow window{process, 1};
+  RequestWindow window{process, [this] { return room_count; }};
   Duration service_time = 5ms;
   Duration base_delay = 20ms;
   Time queue_end_time = process.now();
@@ -64,6 +65,24 @@ TEST_F(RequestWindowTest, ConstantLatencyAndAFewSlowRequestsShedNothing) {
   run_requests(20s, 2ms, 4s);
   EXPECT_EQ(refused_count, 0);
   EXPECT_FALSE(window.has_backlog());
+}
+
+TEST_F(RequestWindowTest, WindowReopensAfterAStallThoughLatencyStaysHigh) {
+  service_time = 0s;
+  base_delay = 4s;
+  run_requests(30s, 5ms);
+  base_delay = 900ms;
+  run_requests(20s, 5ms);
+  run_requests(5s, 5ms);
+  EXPECT_EQ(refused_count, 0);
+}
+
+TEST_F(RequestWindowTest, UsualRequestsPassASlowNetwork) {
+  service_time = 0s;
+  base_delay = 2s;
+  room_count = 1000;
+  run_requests(30s, 10ms);
+  EXPECT_EQ(refused_count, 0);
 }
 
 TEST_F(RequestWindowTest, ElectionOfEtcdShedsNothing) {
