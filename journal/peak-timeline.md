@@ -8,3 +8,5 @@
 Six machines were started by mistake before the scripts were ready, and given back unused, for 0.7 core-hours.
 
 The first fifth collapsed before its first fault, and its machines' tunnels were part of the cause. **Next question:** with 750 singers a machine instead of 1,030, on chosen machines, does the unchanged product get through a fifth, and where does its time go then? That needs 43 machines.
+
+It did, but failed the checks of order and admission. **Next question:** does the same fifth pass them with the fixes of overload?
