@@ -10,3 +10,5 @@ Six machines were started by mistake before the scripts were ready, and given ba
 The first fifth collapsed before its first fault, and its machines' tunnels were part of the cause. **Next question:** with 750 singers a machine instead of 1,030, on chosen machines, does the unchanged product get through a fifth, and where does its time go then? That needs 43 machines.
 
 It did, but failed the checks of order and admission. **Next question:** does the same fifth pass them with the fixes of overload?
+
+Two runs failed `admission`, and one of them `command_order`, each on one to three machines that lost over two cores to their hosts. **Next question:** does the fifth pass them with 516 singers a machine, which leaves room for that? That needs 63 machines.
