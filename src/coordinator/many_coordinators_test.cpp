@@ -84,14 +84,14 @@ class ManyCoordinatorsTest : public ClusterTest {
   }
 };
 
-TEST_F(ManyCoordinatorsTest, SlowCommitsCauseFewReadsAndWaitsAtStandbys) {
+TEST_F(ManyCoordinatorsTest, SlowCommitsCauseNoReadsAndFewWaitsAtStandbys) {
   constexpr size_t kCommandCount = 3000;
   const std::vector<RoomId> room_ids = create_rooms(500);
   simulation.etcd.set_commit_delay(500ms);
   const size_t read_count = count_reads(cluster::kRoomPrefix);
   const auto send = [&](size_t index) { return send_pause(index, room_ids[index % 500]); };
   EXPECT_EQ(run_calls(kCommandCount, 200, send), kCommandCount);
-  EXPECT_LT(count_reads(cluster::kRoomPrefix) - read_count, kCommandCount / 5);
+  EXPECT_EQ(count_reads(cluster::kRoomPrefix), read_count);
   // A test mixer ends each wait at once, so a hedged command starts two.
   EXPECT_LT(sum_over_mixers(&TestMixer::takeover_wait_count), kCommandCount);
 }

@@ -122,12 +122,15 @@ class RoomRouter::Delivery : public std::enable_shared_from_this<Delivery<Reques
   void try_indexed_primary(bool has_standbys, const pb::RoomPrimary& primary) {
     if (is_finished_) return;
     update_primary(primary);
+    // A reachable primary that is replaced ends the attempt, and the waits find its successor.
+    const bool may_be_replaced = pending_attempts_.empty() || is_primary_unreachable();
     send_attempt(primary_.endpoint_id(), primary_.node_id());
     if (has_standbys) await_takeovers();
     if (is_finished_ || is_reading_) return;
     // The index is silent or lacks the room, or the indexer is of an earlier release.
     const bool lacks_standbys = has_standbys && primary_.standbys().empty() && !has_read_record_;
-    const bool is_read_due = lacks_standbys || environment_.scheduler.now() >= next_read_time_;
+    const bool is_read_due =
+        lacks_standbys || (may_be_replaced && environment_.scheduler.now() >= next_read_time_);
     if (primary_.revision() == 0 || is_recovery_due() ||
         (is_read_due && router_.read_budget_.try_consume(get_age()))) {
       read_record(this->shared_from_this());

@@ -11,7 +11,7 @@ constexpr Duration kSlowRequestLatency = 1200ms;
 /// quarter.
 constexpr Duration kQuickRequestLatency = kSlowRequestLatency / 2;
 /// The least window carries the rooms' usual requests on a network so slow that all of them are.
-constexpr size_t kMinWindowSize = 32;
+constexpr size_t kMinWindowSize = 64;
 constexpr size_t kRoomsPerMinRequest = 4;
 constexpr double kSlowShareSampleWeight = 1.0 / 8;
 /// A request whose room is removed may never resolve.
