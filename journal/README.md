@@ -88,6 +88,7 @@ One file per design decision: the problem, every option with its numbers, and th
 - [The control plane under the peak's churn](control-plane-load.md)
 - [What etcd and the coordinators spend](control-plane-cost.md)
 - [Bursts and overloads of the control plane](control-plane-overload.md)
+- [Extra work is paid from successful calls](retry-budgets.md)
 - [Traffic per node in a growing cluster](cluster-growth.md)
 - [Towards the peak on separate machines](peak.md)
 

@@ -32,9 +32,23 @@ nodes that had connected just before it would vouch for the backup.
 
 ## Costs
 
-- No call is added to a command. Each coordinator makes three calls to etcd every 10 s, and each node one read on its older connections per new connection.
+- No call is added to a command. Each indexer makes three calls to etcd every 10 s, and each node one read on its older connections per new connection.
 - A mixer that has lost all its connections serves no command until two stores answer.
 - A restart of an etcd with one member always adds the event.
+
+## Confirmation through an indexer
+
+Every coordinator used to ask every store and, after a loss of all connections, every node. Now only the indexers do. Coordinator C asks indexer I after its own period has begun. I reads etcd after the request has arrived,
+and answers if that read was in a confirmed period. C uses the answer only if its period has not ended. The two periods then overlap and neither contains a restore, so what I has shown holds for C.
+
+| Question | Chosen | Rejected, and why |
+|---|---|---|
+| C and I could be connected to different etcds, which the model excludes | C checks etcd against I's revision, and against two stores of a random group, as a mixer does | A nonce that C writes and I reads, which fails while etcd is full. Passing on all stores' witnesses, for which each coordinator would still read every report |
+| No indexer can confirm | Each coordinator falls back to the full check at a random time, about four a second in all | An immediate fallback, which is the old work per pair whenever the indexers are slow |
+
+The first version called the stores without their transport's addressing, so every check failed, and no unit test had stores. On real processes that showed what a failing confirmation costs: 200 idle coordinators
+repeated it every 100 ms, at 4,900 reads a second. A repeated attempt now skips the node's own checks, and is delayed in proportion to the number of coordinators.
+The Spin model is unchanged, because its restore ends all periods in one step. `DelegatedConfirmationTest` covers the new path.
 
 ## The limit
 

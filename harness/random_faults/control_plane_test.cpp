@@ -7,7 +7,6 @@
 #include "harness/checker/checker.h"
 #include "harness/simulated_testbed/simulate.h"
 #include "harness/workload/workload_file.h"
-#include "tests/known_issue.h"
 
 namespace cuckoo::random_faults {
 namespace {
@@ -75,8 +74,8 @@ TEST(SlowControlPlaneLimitTest, WaveOfStopsOnASlowEtcd) {
 
 TEST(SlowControlPlaneLimitTest, WaveOfStopsOnAStarvedEtcd) {
   const double latency_ms = measure_finish_latency_ms(60, 12ms);
-  std::cout << "HANG-22: " << latency_ms << " ms\n";
-  EXPECT_KNOWN_ISSUE("HANG-22", EXPECT_LE(latency_ms, kMaxFinishLatencyMs));
+  std::cout << "latency: " << latency_ms << " ms\n";
+  EXPECT_LE(latency_ms, kMaxFinishLatencyMs);
 }
 
 TEST(SlowControlPlaneLimitTest, PrimaryCutFromEtcdInALargeCluster) {

@@ -68,6 +68,16 @@ TEST_F(AdmissionTest, SeatsOfRoomsThatHaveLostTheirMixersAreKept) {
   EXPECT_GT(lost_seat_count + count_reserved_seats(), 240 - kMaxSeats);
 }
 
+// Each coordinator knows only its own offers in flight.
+TEST_F(AdmissionTest, BurstThroughSeveralCoordinatorsTakesTheSeatsOfLostRooms) {
+  start_mixers({80, 80, 80});
+  const uint32_t lost_seat_count = offer_rooms(200);
+  for (const char* node_id : {"mixer-0", "mixer-1", "mixer-2"}) restart_mixer(node_id);
+  world.run_for(1s);
+  const uint32_t new_seat_count = offer_rooms(240);
+  EXPECT_KNOWN_ISSUE("HANG-431", EXPECT_LE(lost_seat_count + new_seat_count, 240));
+}
+
 TEST_F(AdmissionTest, UnequalMixersFillInProportion) {
   start_mixers({400, 400, 400, 400, 400, 400, 800, 800, 800, 3200});
   for (int round = 0; round < 40; ++round) offer_rooms(100);
