@@ -24,6 +24,7 @@ One file per design decision: the problem, every option with its numbers, and th
 ## Capacity
 
 - [The mixer's roofline](mixer-roofline.md)
+- [Where a singer-frame's time goes](frame-cost.md)
 - [A mix thread's work per packet and per room](mixer-hot-path.md)
 - [A mixer's resident memory](mixer-memory.md)
 - [Kernel I/O in the mix threads](udp-io.md)

@@ -160,3 +160,43 @@ does not show that 557 seats avoid it.
 so the next step is to trace that window ([MISS-91](bugs/bug-MISS-91-late-window-at-the-onset-of-loss.md)), and not more speed.
 
 The trace, and the price of 13 us that followed, are in [worst-case-overload.md](worst-case-overload.md).
+
+## The price on the running thread
+
+The overhead of 13 us is a constant from loopback runs on Zen 3, and the calibration takes the engine's fastest frame. So all of these machines get a price of about 21.6 us, which must also cover the writer and control threads (measured):
+
+| Machine | Mix thread, us per singer-frame |
+|---|---|
+| Zen 3, loopback, quiet host | About 18, by [extrapolation](frame-cost.md) |
+| Zen 3 behind a virtual network device, 515 singers a thread | 25 |
+| AMD EPYC with 13 to 33% steal time | 26 to 34, by samples. All six runs of `reference` overloaded their mixers |
+| A shared Ice Lake Xeon, 230 and then 460 singers | 29 to 36, by samples |
+
+| Option | Result |
+|---|---|
+| Time loopback datagrams at start-up | Not built. It sees neither the network device nor a neighbour that starts later |
+| Calibrate all threads at once | Rejected earlier, above. The factor 1.5 already stands for a busy sibling |
+| Extrapolate the running thread's load to its limit (kept) | Below |
+| Also lower the limit that peers and moves use | Not built. An alarm storm raises every thread's cost at once, and moves would add to it. So a slow mixer among fast ones still gets its whole share of a dead peer's rooms |
+
+`SeatCostMeter` assumes 12% of a core for wake-ups and empty lanes. On the Xeon, a thread took 19% with 80 singers, 36% with 219, and 55% with 440 and no standby rooms.
+
+The test had `reference` on two one-core mixers, with 60% of their advertised seats offered within 18 s, and a crash at 24 s. In its own network namespace, 900 nftables rules stood for a slow device, and about tripled a seat's cost.
+Runs alternated on four shared vCPUs of the Xeon (measured).
+
+| Build | Singers admitted | Concealed, % | Late mixes of the survivor from 30 s, % | Command p99, s |
+|---|---|---|---|---|
+| dc825b97 | 452, 462, 470 | 18.9, 10.8, 5.6 | 86, 64, 86 | 12.4, 3.7, 1.8 |
+| c7734a6b | 190, 318, 282 | 0.7, 3.7, 1.4 | 0, 20, 27 | 8.9, 0.2, 0.3 |
+
+The first run of c7734a6b met a load average of 120, and also failed `failover_gap` and `all_saved`. That was not traced. Without the rules, one run admitted all 462 singers and had no late window.
+
+**It does not remove the overload.** The same seats took 38 to 70% of the core from one second to another, rooms are admitted in the cheap seconds too, and the survivor then has a tenth too many.
+
+| Earlier version | What was wrong |
+|---|---|
+| cb7a0057: CPU time, from 40% of a core, the highest of three estimates | A ramp passed the capacity before the third estimate. At full size, with 13% steal time, it refused no room, and the mixers fell behind |
+| 73aaad73: from 25% | It admitted 386 to 438 singers where its own later estimates were about 340 |
+| 9d98472f: the median | Concealed 1.2, 2.1 and 0.7% against 14.9, 22.4 and 20.6 at dc825b97. It still left stolen time out |
+
+The last version has not run at full size. By calculation, `reference` on a quiet Zen 3 host gives it an estimate of about 970 seats, so it should change nothing there.

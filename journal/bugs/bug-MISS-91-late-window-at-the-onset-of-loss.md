@@ -12,4 +12,24 @@
 
 **Still open.** The slow commands that then set the limit are [traced and reduced](../command-bursts.md). From 770 seats, the worst case still has a late window in some runs, at the onset of loss or later.
 
+## Late windows at the default limit
+
+`benchmarks/profile_run.py` finds each period of over 8 ms between two sleeps of a mix thread, and tells from timer samples what its core did.
+
+| Runs (measured) | Finding |
+|---|---|
+| Six at full size, with 0.06 to 2.2% steal time, not traced | The two that passed had the least steal time, and 2% fewer seats |
+| Three of dc825b97 at full size, with 17 to 26% | The mix thread itself ran during 92 to 98% of the long periods, in the usual functions, at 26 to 31 us a seat against a price of 21.6. In nearly all others the core ran nothing. Another thread of the mixer ran in one of those listed |
+| Twelve at 440 to 470 seats on a shared Xeon | Late windows came with a core that ran nothing for 10 to 30 ms, mostly while idle, or with the thread's ordinary work for 14 to 67 ms. One that failed had no long period; see below |
+
+The samples showed no sign of a burst of one function, page faults or throttling. **One cause is the product's:** the seat limit ignored how slow the running thread is. A mixer now
+[admits by the measured time of its seats](../seat-price.md#the-price-on-the-running-thread), which reduces that overload, and does not end it. The default limit is unchanged, because fewer seats do not shorten a host's stall.
+
+**Cost.** A slow or oversold machine refuses rooms below the capacity that it advertised while idle. A mix thread reads the clock twice more per iteration.
+
+**Tests.** `SeatCostAdmissionTest`, `SeatCostMeterTest`, `ThreadedMixThreadTest.BusyTimeIncludesAStallThatTakesNoCpuTime`.
+
+**Not traced.** The single windows on a quiet host, because the traced runs met none. And one room that got no mix for 2.7 s and 1.4 s from the positions of two commands, while the machine's disk stalled.
+That fits the [hold of a stalled control thread](bug-WRONG-229-stalled-primary-mixes-ended-segment.md). Slow commits alone did not repeat it, simulated or real.
+
 No test reproduces what is left, so it is reported with the results of the runs, and has no row in the known issues.
