@@ -55,7 +55,7 @@ Future<Result<Revision>> CommitBatcher::commit(Transaction transaction) {
   next_batch_.keys.merge(keys);
   next_batch_.byte_count += byte_count;
   const Time now = scheduler_.now();
-  if (next_batch_.promises.size() == 1) next_batch_.deadline = now + KeyValueStore::kTimeout;
+  next_batch_.deadlines.push_back(now + KeyValueStore::kTimeout);
   const Duration reply_wait =
       is_last_batch_pending_ ? std::clamp<Duration>(last_latency_ / 3, 1us, kMaxReplyWait) : 0s;
   Time send_time = std::max(earliest_send_time_, now + reply_wait);
@@ -72,11 +72,32 @@ Future<Result<Revision>> CommitBatcher::commit(Transaction transaction) {
 
 void CommitBatcher::send_next_batch_if_permitted() {
   if (!selector_.is_write_window_full()) return send_next_batch();
-  if (next_batch_.promises.empty() || std::exchange(next_batch_.is_due, true)) return;
-  scheduler_.schedule_at(next_batch_.deadline - MemberSelector::kMinAttemptTimeout,
-                         [this, count = sent_batch_count_] {
-                           if (count == sent_batch_count_) send_next_batch();
-                         });
+  if (!next_batch_.promises.empty() && !std::exchange(next_batch_.is_due, true))
+    expire_waiting_transactions();
+}
+
+Detached CommitBatcher::expire_waiting_transactions() {
+  Batch& batch = next_batch_;
+  for (const uint64_t count = sent_batch_count_; count == sent_batch_count_;) {
+    co_await scheduler_.sleep_for(std::max<Duration>(
+        batch.deadlines.front() - MemberSelector::kMinAttemptTimeout - scheduler_.now(), 0s));
+    if (count != sent_batch_count_) co_return;
+    if (!selector_.is_write_window_full()) co_return send_next_batch();
+    const Promise<Result<Revision>> promise = batch.promises.front();
+    for (const std::string& key : collect_keys(batch.transactions.front())) batch.keys.erase(key);
+    batch.byte_count -= count_transaction_bytes(batch.transactions.front());
+    batch.transactions.erase(batch.transactions.begin());
+    batch.promises.erase(batch.promises.begin());
+    batch.deadlines.erase(batch.deadlines.begin());
+    // A new number makes the timers of an emptied batch obsolete.
+    if (batch.promises.empty()) {
+      batch = {};
+      ++sent_batch_count_;
+      is_last_batch_pending_ = false;
+    }
+    promise.resolve(
+        Error{ErrorCode::kUnavailable, "etcd is unavailable: earlier calls are unanswered"});
+  }
 }
 
 void CommitBatcher::send_next_batch() {
@@ -95,13 +116,13 @@ Detached CommitBatcher::send_batch(Batch batch) {
   const uint64_t batch_number = ++sent_batch_count_;
   is_last_batch_pending_ = true;
   const Time start_time = scheduler_.now();
-  auto reply = send_request_(batch.transactions, batch.deadline - start_time);
+  auto reply = send_request_(batch.transactions, batch.deadlines.front() - start_time);
   Result<BatchResult> response = co_await reply;
   // One transaction's expired lease or invalid argument fails the request before any write.
   if (batch.promises.size() > 1 && (response.has_error(ErrorCode::kNotFound) ||
                                     response.has_error(ErrorCode::kInvalidArgument))) {
     for (size_t index = 0; const auto& promise : batch.promises) {
-      Batch single{.deadline = batch.deadline};
+      Batch single{.deadlines = {batch.deadlines[index]}};
       single.transactions.push_back(std::move(batch.transactions[index++]));
       single.promises.push_back(promise);
       send_batch(std::move(single));

@@ -42,8 +42,8 @@ class CommitBatcher {
     std::set<std::string> keys;
     std::vector<Promise<Result<Revision>>> promises;
     size_t byte_count = 0;
-    /// Of its first transaction.
-    Time deadline;
+    /// Of each transaction, in ascending order.
+    std::vector<Time> deadlines;
     /// It waits only for a permit of the window.
     bool is_due = false;
   };
@@ -51,6 +51,8 @@ class CommitBatcher {
   /// Lets the batch grow while the window is full, so a small window limits requests and not
   /// transactions.
   void send_next_batch_if_permitted();
+  /// Fails the transactions that have waited for the window for too long to be answered in time.
+  Detached expire_waiting_transactions();
   void send_next_batch();
   Detached send_batch(Batch batch);
 

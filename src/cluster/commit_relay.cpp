@@ -223,11 +223,10 @@ Detached RelayingStore::probe_relay(std::string address) {
 
 Detached RelayingStore::compare_paths(std::string address, Outcome reply, Time start_time) {
   Scheduler& scheduler = environment_.scheduler;
-  next_comparison_time_ = Time::max();
-  const std::optional<Duration> latency = co_await measure_path(select_path(address));
   next_comparison_time_ = scheduler.now() + std::max<Duration>(kMinPathComparisonInterval,
                                                                kPathComparisonIntervalPerNode *
                                                                    directory_.get_nodes().size());
+  const std::optional<Duration> latency = co_await measure_path(select_path(address));
   if (!latency) co_return;
   co_await scheduler.sleep_for(
       std::max(2 * *latency, start_time + kMaxHealthyLatency - scheduler.now()));
