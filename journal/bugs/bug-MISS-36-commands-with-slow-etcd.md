@@ -35,5 +35,5 @@ allows 1 s near a slow disk. Seed 30001252 now passes, for an unknown reason.
 
 Seed 52000668 passes since cdfd882c, without a fix aimed at it. In its trace there, a coordinator reached the standbys only 1.3 s after a command, because it learns them from a read of etcd, which waited for an election.
 
-**Real disks and relays.** The limits above 400 ms were simulated with quick reads. A real read needs a barrier, which is a commit, and a takeover reads. With both simulated, commits of 606 ms and a mixer's fault gave commands of 2.8 and 3.1 s in two regression workloads,
-and commits of 2 s and more up to 10.4 s. A relay adds a commit when a merged transaction conflicts. While all commits time out, its one window also refuses writes that their own nodes would have sent: seed 473175 has a command of 10.6 s, against a stated limit of 6.2 s.
+**Real disks and relays.** The limits above 400 ms were simulated with quick reads. A real read needs a barrier, which is a commit, and a takeover reads. With both simulated, commits of 606 ms and a mixer's fault gave commands of 2.6 and 3.1 s in two regression workloads,
+and commits of 2 s and more up to 10.5 s. A relay adds a commit when a merged transaction conflicts. While all commits time out, its one window also refuses writes that their own nodes would have sent: seed 473175 has a command of 10.6 s, against a stated limit of 6.2 s.

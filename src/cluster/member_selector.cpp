@@ -142,7 +142,7 @@ void MemberSelector::abort_overtaken_calls(Time answered_start_time) {
 
 void MemberSelector::start_search() {
   if (search_) return;
-  const auto search = search_ = std::make_shared<Search>(Search{scheduler_.now()});
+  const auto search = search_ = std::make_shared<Search>(Search{scheduler_.now(), term_});
   probe_own_member(search);
   for (size_t offset = 1; offset < member_count_; ++offset)
     probe_other_member(search, (member_index_ + offset) % member_count_);
@@ -186,7 +186,7 @@ Detached MemberSelector::probe_other_member(std::shared_ptr<Search> search, size
     const Time start_time = scheduler_.now();
     const Status status = co_await send_probe_(index, KeyValueStore::kTimeout);
     if (search != search_) co_return;
-    const Duration latency = scheduler_.now() - start_time;
+    Duration latency = scheduler_.now() - start_time;
     if (!status) {
       if (search->working_index == index) search->working_index.reset();
       delay = std::max<Duration>(get_probe_interval(*search) - latency, 0s);
@@ -195,6 +195,9 @@ Detached MemberSelector::probe_other_member(std::shared_ptr<Search> search, size
     search->working_index = index;
     probe_own_member(search);
     delay = get_slow_call_threshold(count_nodes_());
+    // The probe has waited for an election, which says nothing about the member's speed.
+    if (search->start_term != 0 && term_ > search->start_term && latency > expected_latency)
+      latency = reads_.get_typical_latency();
     // An unexpected latency can be that of a stall, after which every member has a queue.
     if (latency > std::exchange(expected_latency, std::max(expected_latency, 2 * latency)))
       continue;

@@ -102,6 +102,7 @@ class MemberSelector {
   /// A comparison of the members, with at most one unanswered probe for each.
   struct Search {
     Time start_time;
+    uint64_t start_term = 0;
     /// Of the current member's unanswered probe.
     std::optional<Time> own_probe_time;
     /// Another member that has answered its last probe.

@@ -128,6 +128,16 @@ TEST_P(MemberSelectorTest, LeavesASilentMember) {
   EXPECT_NE(selector.get_member_index(), 0);
 }
 
+TEST_P(MemberSelectorTest, LeavesAFrozenLeaderSoonAfterTheElection) {
+  run_calls(1s);
+  members[0].resume_time = process.now() + 1h;
+  members[1].resume_time = members[2].resume_time = process.now() + 1500ms;
+  run_calls(1s);
+  ++term;
+  run_calls(GetParam() == 850 ? 720ms : 620ms);
+  EXPECT_NE(selector.get_member_index(), 0);
+}
+
 TEST_P(MemberSelectorTest, LeavesAMemberThatIsSlowerThanTheOthers) {
   run_calls(1s);
   members[0].latency = 100ms;
