@@ -1,6 +1,7 @@
 #include "cluster/commit_merger.h"
 
 #include <algorithm>
+#include <cmath>
 #include <unordered_map>
 
 #include "cluster/feed_events.h"
@@ -9,6 +10,8 @@ namespace cuckoo::cluster {
 namespace {
 
 constexpr size_t kMaxMergedBytes = 256 << 10;
+constexpr Duration kBurstLinger = 2ms;
+constexpr double kRequestRateTimeConstantS = 0.5;
 
 /// The keys and the size of the transactions that are to be merged, which must outlive it.
 class MergePlan {
@@ -78,8 +81,12 @@ Future<Result<Revision>> CommitMerger::commit(Transaction transaction) {
   transaction.has_lingered = true;
   auto outcome =
       queued_requests_.emplace_back(Request{std::move(transaction)}).outcome.get_future();
+  const Duration gap = scheduler_.now() - std::exchange(last_request_time_, scheduler_.now());
+  request_rate_ = request_rate_ * std::exp(-to_seconds(gap) / kRequestRateTimeConstantS) +
+                  1 / kRequestRateTimeConstantS;
   if (queued_requests_.size() > 1) return outcome;
-  const Time send_time = last_send_time_ + kLinger;
+  const Time send_time =
+      last_send_time_ + (request_rate_ < kMinLingerRate ? kBurstLinger : kLinger);
   if (send_time > scheduler_.now() && (was_last_send_shared_ || pending_commit_count_ != 0)) {
     scheduler_.schedule_at(send_time, [this] { send_queued_requests(); });
   } else {

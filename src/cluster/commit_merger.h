@@ -14,8 +14,10 @@ namespace cuckoo::cluster {
 /// Must live as long as the event loop runs.
 class CommitMerger {
  public:
-  /// The spacing of commits while they are shared.
+  /// The spacing of commits while they are shared, from kMinLingerRate transactions a second.
   static constexpr Duration kLinger = 20ms;
+  /// Below it, kLinger would gather about one more transaction, so only bursts are merged.
+  static constexpr double kMinLingerRate = 100;
   /// Conflicts come in bursts, as in a failover, and each costs the merged transactions a commit.
   static constexpr Duration kSeparatePeriodAfterConflict = 500ms;
 
@@ -37,6 +39,9 @@ class CommitMerger {
   Scheduler& scheduler_;
   KeyValueStore& store_;
   std::vector<Request> queued_requests_;
+  /// Transactions per second, as an exponential moving average at `last_request_time_`.
+  double request_rate_ = 0;
+  Time last_request_time_ = scheduler_.now();
   size_t pending_commit_count_ = 0;
   bool was_last_send_shared_ = false;
   Time last_send_time_ = Time::min();
