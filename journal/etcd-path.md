@@ -8,7 +8,7 @@ a shared stall, [a slow relay](bugs/bug-HANG-295-slow-relay.md) and [slow disks]
 
 | Guard | Before | Now |
 |---|---|---|
-| Choice of member | Three probes every 150 ms, and the first answer won. After a stall, that was another member two times in three | One unanswered probe per member. The current member keeps its place unless it takes three times as long as another, plus 150 ms |
+| Choice of member | Three probes every 150 ms, and the first answer won. After a stall, that could be any member | One unanswered probe per member. The current member keeps its place unless it takes three times as long as another, plus 150 ms |
 | Lost requests | An attempt timed out after 700 ms, or three times the last call of its kind, which included renewals | An attempt gets the whole 2 s. It is given up when the Raft term rises, or when a quick read or write overtakes it after 700 ms |
 | Connection | Closed if a ping was unanswered for 1 s | Closed if the kernel's send queue has not drained for 2 s, or after 60 s of silence |
 | Window | One size for reads and writes, halved at any latency above 400 ms | One each. Halved once per round trip while the latency is above 400 ms and rising, and renewals are slow too |
@@ -26,7 +26,31 @@ If the member had applied an earlier barrier of the same term before the read wa
 
 ## Measurements
 
-MEASUREMENTS
+All are measured with etcd 3.4.23 on four shared vCPUs. The old build is dc825b97. The new one has this change without the fixes for the failed batch, the frozen leader and the linger (see below), and also the coordinators' fixes for HANG-294.
+
+| Script | Old, one run | New |
+|---|---|---|
+| The relay is 400 ms from etcd | 742 of 1,181 seeks and 102 of 140 new rooms failed | Three runs: no call failed or was late |
+| Syncs of 100 ms | 72 of 210 tickets failed; seek p99 2,419 ms | Nine runs: one ticket failed, in one run; seek p99 808 to 921 ms |
+
+With this change alone, one run of each failed no call, and the seek p99 with slow syncs was 1,022 ms.
+
+The next table has 24 coordinators, 10 mixers and 6 stores, with 80 seeks and 5 new rooms a second for 9 s. Each cell has three runs, which alternated between the builds.
+
+| Fault | Figure | Old | New |
+|---|---|---|---|
+| None | etcd's reads | 313, 403, 378 | 340, 362, 346 |
+| All members pause for 0.8 s | etcd's reads | 1,420, 1,457, 1,429 | 898, 951, 797 |
+| All members pause for 3 s | Closed connections, of about 126 | 120, 120, 120 | 0, 0, 0 |
+| | Changes of member | 1, 0, 1 | 0, 0, 0 |
+| | Changes of relay | Not logged | 6, 9, 10 |
+| | etcd's reads | 4,227, 3,827, 4,080 | 1,335, 1,235, 1,209 |
+| | Failed seeks | 70, 65, 82 | 65, 17, 56 |
+| The leader pauses for 5 s | Slowest seek, s | 1.79, 1.38, 1.48 | **1.91, 1.96, 1.89** |
+| The leader is killed | Slowest seek, s | 1.97, 1.46, 1.20 | 1.50, 1.84, 1.12 |
+
+So at this size the old code seldom changed its member in a stall, because nearly all nodes used the leader, which answers first. That is a defect of its own: nodes that start together see few other nodes, follow the leader as in a small cluster, and never spread again.
+
 
 ## What failed
 
@@ -37,6 +61,9 @@ MEASUREMENTS
 | Shrinking the window on any rising latency (b026fd95) | A disk that slowed to 1.5 s shrank it to four writes, and two regression workloads failed. Syncs serve any number of writes, so only a queue that delays renewals counts (8ddf4ac3) |
 | Forgetting the term at a change of member | A call that an election dropped just afterwards waited for 2 s (seeds 141 and 194) |
 | A relay that held writes until it had confirmed a new period | Commands took 1.3 s after a restart of etcd (seeds 31 and 77). It now refuses them |
+| Failing a whole batch when its oldest write had waited for the window for 1 s | The young writes' nodes took that quick failure for the relay's, and left it (simulated) |
+| Judging a member by a probe that had waited for an election | A frozen leader was left at least 150 ms later. A rise of the term now excuses that probe |
+| Lingering for 20 ms at any rate of writes | A command across a takeover in a large cluster took 2,002 ms, against 1,933 ms with 2 ms below 100 writes a second (simulated) |
 | Repeating a slow write through the next relay as the measurement | Not built. One copy conflicts, which makes the relay commit a whole merged transaction again in parts |
 | A probe that reports the relay's latency | Not built. A node has nothing to compare it with, because its renewals wait for no disk |
 
