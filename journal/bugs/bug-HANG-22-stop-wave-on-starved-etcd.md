@@ -89,3 +89,15 @@ With a member down and a healthy leader, 10,000 rooms stop in time if the mixers
 `WaveOfStopsOnAStarvedEtcd` needs 28.5 s of the 30 (simulated, one seed), so the test is no longer an expected failure. The real case was not run again.
 
 **A mistake.** An election's slow probe started the mode too, which delayed the abort of lost writes: seed 21 had a command p99 of 1.4 s. The probe that follows an election now keeps its usual delay, and ends the mode.
+
+## Seals behind commands
+
+Seals, finishes and deletions now [wait at their mixers](../waves.md) while commits take over 200 ms. The simulated etcd of 83 requests a second is still too slow: the last take finishes after 40 s, against 49, and that gain came with the simulator's batching.
+Its background writes are not the cause. In the 5 s after the stops, etcd got 217 reads of coordinators for slow commands and 159 probes, against 83 writes. The queue reached 2.8 s, every lease renewal failed, and 64 rooms changed their primary.
+
+| Tried, one simulated run each | Slowest take |
+|---|---|
+| A coordinator reads a slow command's record only if the primary does not answer its polls | 27 s |
+| It also reads after a failed attempt | 40 s |
+
+Neither was kept. The first leaves a stalled watch uncovered if the former primary still answers, and its margin is within the spread of such runs. A mixer also reads a room's record again after a write that was never sent, and reads cannot be batched.

@@ -44,3 +44,8 @@ The seeds, the shared link and the simulated overload of mixers ran on 1791ec25,
 [control-plane-overload.md](../control-plane-overload.md) has the overloads that no longer collapse, and the one that does: mixers that are short of CPU time.
 
 The known issues list that as [MISS-13](bug-MISS-13-starved-control-thread.md). Its test shows the late commands; the collapse needs 40,000 rooms, and only the benchmark shows it.
+
+## Mixers that lack CPU time
+
+Slow consents rewrote commands without end, and a late control thread woke every quiet room. [waves.md](../waves.md) has the fixes and their figures.
+The tests are `SlowControlTest.CommandsNeedFewWrites`, `IdleRoomTest.StallsOfTheControlThreadWakeNoRoom`, `IdleRoomTest.RoundsHaveALimitedRateHoweverManyRoomsAreDue` and `StopWaveTest`. Each fails without its fix.
