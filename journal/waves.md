@@ -53,6 +53,37 @@ With 600 mixers that is no limit at all. `BackgroundWrites` replaces it.
 
 A room's deletion was also kept out of merged transactions, because it has a leased key like a creation. It is merged now.
 
+## On real processes
+
+"After" is these changes on top of 73aaad73, which also has the first changes of the etcd client. The host's speed varied by a factor of two between runs, so runs in turn show little. Every run is listed.
+
+**The benchmark was wrong first.** Its one generator thread could not settle 150 stops a second, and showed a collapse (p99 6.1 s) in a wave that the same build served with a p99 of 0.14 s once there were four. The published runs had 250 stops a second per thread, on faster cores.
+
+**A wave.** `5000 --mixers 4 --mixer-cores 2 --coordinators 3 --stores 3 0.1:45 1:10:kill-etcd-follower 1:30:stop=N`, in turn. Cells have three runs.
+
+| N | Build | p99 of commands during a song, s | Failed attempts of all commands | Last take after the first stop, s |
+|---|---|---|---|---|
+| 1,700 | ab3e1213 | 3.8, 1.9, 0.32 | 168, 66, 0 | 18, 17, 12 |
+| | Before | 1.8, 0.21, 0.20 | 8, 0, 0 | 15, 11, 11 |
+| | After | 0.34, 0.17, 0.41 | 0, 0, 0 | 12, 11, 11 |
+| 2,500 | Before | 3.8, 3.8, 0.17 | 19,210, 1,754, 0 | Over 30 for 1,955 takes, 22, 11 |
+| | After | 3.8, 2.4, 0.84 | 5,851, 12, 0 | 29, 16, 13 |
+
+The bug fixes between ab3e1213 and dc825b97 thus cost this wave nothing that shows. No run lowered the CPU time of a wave that the mixers can serve: 1.2 cores in both builds.
+Over half of it is the mix threads', which send empty mixes for 10 s to each member who has settled and gone. At 2,500 stops those alone can fill both cores. Real members stay, so that was left as it is.
+A control thread spends about 1.1 ms per command, its standbys' part and the take's end included. Its profile is flat: system calls 15%, allocation about as much, and rounds and their checks 17 to 22%, against about 30% before.
+
+**Half the CPU time for 20 s.** `2500 --mixers 3 --mixer-cores 2 --coordinators 3 --stores 3 0.1:45 2:10 2:20 2:20`, with `taskset` moving the mixers to one core for the third phase.
+Both builds ran at the same time on the same cores, so that the host treated them alike. About 285 commands and joins a second are offered to each.
+
+| Build | Served a second during the cut | Failed attempts in it | Cores of its mixers | p99 under 1 s, after the cut's end |
+|---|---|---|---|---|
+| Before | 4, 21, 5 | 4,790, 5,384, 5,420 | 0.4 to 0.5 | Not in 20 s, from 15 s, not in 20 s |
+| After | 165, 175, 238 | 248, 226, 39 | 0.6 | From 5 s, from 10 s, at once |
+
+New rooms were refused from 5 to 10 s into the cut. With twice the rooms, four mixers and one build at a time, the cut was milder, and neither build collapsed. The old one then served 355, 573 and 560 a second, and the new one 361, 432 and 529:
+no gain, and a loss is not excluded.
+
 ## The stores
 
 A seal with audio cost three stores 16 ms together (112 takes of 100 s, one profile, with the last appends and the first reads). Listing the take's chunks, three times on each replica, was 15%, and hashing its last blocks 12%. The rest was flat.

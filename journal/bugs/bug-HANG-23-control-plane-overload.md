@@ -49,3 +49,4 @@ The known issues list that as [MISS-13](bug-MISS-13-starved-control-thread.md). 
 
 Slow consents rewrote commands without end, and a late control thread woke every quiet room. [waves.md](../waves.md) has the fixes and their figures.
 The tests are `SlowControlTest.CommandsNeedFewWrites`, `IdleRoomTest.StallsOfTheControlThreadWakeNoRoom`, `IdleRoomTest.RoundsHaveALimitedRateHoweverManyRoomsAreDue` and `StopWaveTest`. Each fails without its fix.
+With half their CPU time, mixers served 4 to 21 of 285 commands a second, and now serve 165 to 238. The run with 40,000 rooms on five cores was not repeated.
