@@ -46,7 +46,32 @@ With five mixers at 60%, a crash, a freeze or a cut from the clients gave the sa
 With a quarter of every mixer's time stolen, a cut from the clients gave a gap of 520 ms instead of 360. Such a standby now backs up a healthy primary that most members have not heard for 110 ms, which gives 240 ms.
 Eleven other combinations of a crash or cut with a stall or theft were better from the start, but on links of 80 ms each way four of six still exceed 300 ms, with up to 500 (954 before).
 
-On real processes with 585 singers, pauses of 0.15, 0.5 and 2 s gave gaps of 220, 584 and 2,070 ms (measured, one run).
+Measured on real processes: three one-core mixers with about 585 singers on six shared Intel vCPUs, topped up by `slow_cpu` to about full load. Old (dc825b97) and new (3c8ebd14) alternate, three runs each.
+The new build has the other changes of those commits too. The third old run of the pauses was invalid, because the load generator was late.
+
+| Fault on all mixers | Figure | Before | After |
+|---|---|---|---|
+| Pause of 150 ms | Longest gap, ms | 490, 500, 490 | 200, 220, 210 |
+| Pause of 500 ms | | 799, 840, 800 | 580, 600, 580 |
+| Pause of 2 s | | 2,292, 2,260, 2,310 | 2,084, 2,080, 2,090 |
+| Half of the time stolen for 20 s | Longest gap, ms | 5,000, 16,380, 5,200 | 280, 300, 360 |
+| | Command p99, ms | 19,190, 17,329, 14,950 | 681, 756, 1,490 |
+| | Changes of primary | 1, 0, 2 | 0, 0, 0 |
+| | Violations of `seek_position` | 0, 0, 4 | 0, 0, 0 |
+| | Concealed over the run, % | 19, 19, 18 | 21, 20, 17 |
+
+In every new run, concealment was normal within a second of the fault's end. Both builds refused all 12 rooms that arrived during the theft, and admitted those that came 4 s after it.
+Two old runs and one new run of the theft had 2 to 4 violations of `mix_complete`, which are not traced.
+Without the yield, command p99 was 1,160 and 1,161 ms, and 16 to 17% was concealed. So most of the gain in commands is from the forced sleep, and the yield trades some audio for them.
+
+With one mixer of three overloaded for 7 s, and later another one's time halved, the other rooms had at most 0.25% concealed and no rise in lag (three runs). Two runs passed every check, and one failed `timeliness` on the slow mixer itself.
+
+## A backoff that was too wide
+
+The first backoff (66c7a05f) also delayed handovers, by 2, 8 and 32 s. A tester showed that this kept a room on a primary without etcd for 33 s, and silenced a room with a held position for 8 s.
+It was wrong in principle too: in the ping-pong, the handover was the good move, back to the healthy mixer. Only takeovers wait now, for at most 6 s.
+The first backoff of rejoins also applied to a member without any mixer, who then missed etcd's return by several seconds. The same tester found
+[HANG-470](bugs/bug-HANG-470-stalling-standbys-refuse-commands.md).
 
 ## Options that were not built
 

@@ -129,6 +129,25 @@ TEST_F(SlowFullMixersTest, UnevenStallsOnABusyHostMoveNoRoom) {
   simulate_until_normal(kFaultTimeS + 11);
 }
 
+TEST_F(SlowFullMixersTest, CommandsLeaveAPrimaryWithoutEtcdForStandbysThatStall) {
+  workload_.cluster.thread_seat_limit = 60;
+  workload_.duration_s = kFaultTimeS + 8;
+  workload_.faults.clear();
+  for (workload::RoomGroup& group : workload_.rooms) {
+    group.capacity_fraction /= 2;
+    group.commands_per_minute.seek = 20;
+  }
+  add_theft(10, 0.25);
+  workload_.faults.push_back({.at_s = kFaultTimeS + 2,
+                              .action = FaultAction::kPartition,
+                              .target = "mixer:0",
+                              .duration_s = 8,
+                              .from = {workload::PeerGroup::kCoordinators}});
+  const auto history = simulator::simulate_workload(workload_);
+  expect_passed(checker::compute_verdict(checker::summarize_history(*history, 1)).summary,
+                {Check::kCommandOrder, Check::kSeekPosition});
+}
+
 /// The queues between mixer-0 and all other hosts fill to 480 ms and drain once a second.
 Detached vary_link_delay(simulator::Network& network) {
   simulator::Process& process = network.get_world().create_process("queue", {});

@@ -8,7 +8,7 @@ On the machines, rooms changed their primary up to 23 times in 40 s, and clients
 **Cause.** The budget for alarms exempted round trips over 80 ms and alarms older than 30 ms, which in an overload are all of them. A standby counted as overloaded only until it first caught up, and then took backups and streams again.
 Clients duplicated frames to an overloaded standby after each alarm. A sick standby took back each room that had just left it.
 
-**Fix.** A standby that is behind relays nothing and answers sparsely, at any round trip. It reports an overload for as long again as that lasted, up to 250 ms. Moves that did not help back off, and so do rejoins that a server sheds. See [shared-stalls.md](../shared-stalls.md).
+**Fix.** A standby that is behind relays nothing and answers sparsely, at any round trip. It reports an overload for as long again as that lasted, up to 250 ms. Takeovers that did not help back off, and so do rejoins that a server sheds. See [shared-stalls.md](../shared-stalls.md).
 
 **Cost.** A member who is cut off from the primary is not relayed by a standby that is behind. After an overload of the coordinators, a member can take 10 s to rejoin instead of 2.5.
 

@@ -107,7 +107,7 @@ void RoomHandle::raise_epoch(protocol::Epoch epoch) {
 
 void RoomHandle::record_waiting_command(Time timeout_time) {
   thread_.post_task([room = room_, timeout_time](MixThread&, Time now) {
-    room->get_ownership().record_waiting_command(now, timeout_time);
+    room->record_waiting_command(now, timeout_time);
   });
 }
 

@@ -239,11 +239,11 @@ TEST_F(SingingRoom, MembersRejoinLessOftenWhileServersAreOverloaded) {
     return cluster.failed_join_count;
   };
   const size_t outage_join_count = count_joins(ErrorCode::kUnavailable);
-  for (const ErrorCode code : {ErrorCode::kRateLimited, ErrorCode::kUnknownOutcome}) {
-    const size_t join_count = count_joins(code);
-    EXPECT_GT(join_count, 0);
-    EXPECT_LT(join_count, outage_join_count / 3);
-  }
+  EXPECT_GT(count_joins(ErrorCode::kUnknownOutcome), outage_join_count * 3 / 4)
+      << "members without a mixer must notice etcd's return soon";
+  const size_t shed_join_count = count_joins(ErrorCode::kRateLimited);
+  EXPECT_GT(shed_join_count, 0);
+  EXPECT_LT(shed_join_count, outage_join_count / 3);
 }
 
 TEST_F(SingingRoom, SeekIsReportedAsLateIfAllMixersDieBeforeItsAnnouncement) {

@@ -9,11 +9,6 @@ inline bool is_transient(const Error& error) {
   return error.code == ErrorCode::kUnavailable || error.code == ErrorCode::kUnknownOutcome;
 }
 
-/// True for the errors with which a coordinator sheds a request, or gives up waiting for it.
-inline bool is_overload(const Error& error) {
-  return error.code == ErrorCode::kRateLimited || error.code == ErrorCode::kUnknownOutcome;
-}
-
 /// Decides when a session asks a coordinator for its room, how often, and for how long.
 class JoinPolicy {
  public:
@@ -28,9 +23,15 @@ class JoinPolicy {
   /// Requires that the member has joined.
   [[nodiscard]] bool needs_rejoin() const;
   [[nodiscard]] Duration get_first_backoff() const;
-  /// `is_overloaded` is true if the last attempt failed with an error that is_overload() accepts.
+  /// `is_overloaded` is is_overload() of the last attempt's error.
   [[nodiscard]] Duration get_next_backoff(Duration backoff, bool has_sent_leave,
                                           bool is_overloaded) const;
+  /// True if a coordinator has shed the join, or has timed out while the member has a mixer. One
+  /// without any must be back within 2 s of etcd's return.
+  [[nodiscard]] bool is_overload(const Error& error) const {
+    return error.code == ErrorCode::kRateLimited ||
+           (error.code == ErrorCode::kUnknownOutcome && !hears_no_mixer());
+  }
   [[nodiscard]] bool should_retry_join(const Error& error) const;
   [[nodiscard]] Duration get_primary_silence() const {
     return scheduler_.now() - media_.get_last_acknowledged();

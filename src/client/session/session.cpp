@@ -171,7 +171,7 @@ class RoomSession final : public Session, public std::enable_shared_from_this<Ro
         if (session.expired() || has_ended_) co_return;
       }
       may_have_seat_ |= grant || grant.has_error(ErrorCode::kUnknownOutcome);
-      is_overloaded = !grant && is_overload(grant.error());
+      is_overloaded = !grant && join_policy_.is_overload(grant.error());
       if (grant) {
         apply_grant(*grant);
       } else if (!join_policy_.should_retry_join(grant.error())) {

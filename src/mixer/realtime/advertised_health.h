@@ -20,6 +20,9 @@ class AdvertisedHealth {
     is_expired_ = false;
     return std::exchange(as_standby_, as_standby).get_rank() < as_standby.get_rank();
   }
+  /// A standby that a command needs accepts the room although it is short of CPU. Returns true if
+  /// the need is new.
+  bool set_needed(bool is_needed) { return !std::exchange(is_needed_, is_needed) && is_needed; }
   /// The health was last set on behalf of a hung control thread.
   void mark_expired() { is_expired_ = true; }
 
@@ -29,8 +32,9 @@ class AdvertisedHealth {
   [[nodiscard]] protocol::Health get_health(const OverloadDetector& overload, bool is_primary,
                                             bool is_mixing) const {
     protocol::Health health = is_primary ? as_primary_ : as_standby_;
-    health.is_overloaded =
-        is_primary ? overload.was_just_overloaded() : overload.is_saturated(is_mixing);
+    health.is_overloaded = overload.was_just_overloaded() ||
+                           (!is_primary && (overload.lacks_seats(is_mixing) ||
+                                            (overload.is_short_of_cpu() && !is_needed_)));
     return health;
   }
 
@@ -38,6 +42,7 @@ class AdvertisedHealth {
   protocol::Health as_primary_;
   protocol::Health as_standby_{.is_draining = true};
   bool is_expired_ = false;
+  bool is_needed_ = false;
 };
 
 }  // namespace cuckoo::mixer

@@ -32,9 +32,9 @@ inline constexpr Duration kWarmUpTime = 6 * kFrameDuration;
 inline constexpr Duration kRankDelay = 6 * kHeartbeatInterval;
 /// An overload or a loss of etcd moves a room once it has lasted one to two times this long.
 inline constexpr Duration kSlowTransferTimeout = 4 * kOwnershipTimeout;
-/// A standby whose last takeover of a room did not help leaves it to a live primary for this much
-/// longer. Each of two further failures multiplies that by 4.
-inline constexpr Duration kMinMoveBackoff = 2s;
+/// Each level of a standby's backoff adds this to the alarms that depose a primary with heartbeats.
+inline constexpr Duration kAlarmBackoff = 2s;
+inline constexpr int kMaxBackoffLevel = 3;
 /// Two servers' monotonic clocks differ in rate by less than one part in this many.
 inline constexpr int64_t kClockRateTolerance = 1000;
 

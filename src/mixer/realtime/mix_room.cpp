@@ -121,9 +121,21 @@ void MixRoom::receive_beacon(Time arrival_time, const RoomBeacon& beacon) {
   if (!room_.ownership.follow_beacon(arrival_time, beacon, room_.get_view())) return;
   room_.schedule.inherit_deadline(beacon.deadline);
   room_.hold.set_reported_position(beacon.held_position);
+  update_need(arrival_time);
   if (!beacon.expired_position.is_set()) return;
   expired_position_ = beacon.expired_position;
   expiry_epoch_ = beacon.epoch;
+}
+
+void MixRoom::record_waiting_command(Time now, Time timeout_time) {
+  room_.ownership.record_waiting_command(now, timeout_time);
+  update_need(now);
+}
+
+void MixRoom::update_need(Time now) {
+  if (room_.health.set_needed(room_.ownership.is_needed_by_command(now)) &&
+      room_.thread.overload.is_short_of_cpu())
+    send_status(room_, now);
 }
 
 void MixRoom::set_pending_position(Time now, PendingPosition position) {

@@ -27,6 +27,7 @@ class MixRoom {
   /// A standby must have been healthy for longer than a primary, so that rooms do not flap.
   void set_health(Time now, protocol::Health as_primary, protocol::Health as_standby);
   void set_pending_position(Time now, PendingPosition position);
+  void record_waiting_command(Time now, Time timeout_time);
   /// The control thread may use it at any time.
   AnnouncementGate& get_announcement_gate() { return room_.hold.get_gate(); }
   RoomOwnership& get_ownership() { return room_.ownership; }
@@ -83,6 +84,8 @@ class MixRoom {
   [[nodiscard]] RoomId get_id() const { return room_.get_id(); }
 
  private:
+  void update_need(Time now);
+
   SeatTable table_;
   song_clock::DeadlineController deadline_controller_;
 

@@ -48,8 +48,10 @@ class OverloadDetector {
   /// already. The rooms of a primary that `has_failed` may take a few seats beyond the limit,
   /// because whole rooms pass the quotas by which the reserve is divided.
   [[nodiscard]] bool is_saturated(bool is_mixing, bool has_failed = false) const {
-    return lacks_cpu() ||
-           free_channel_count_ + (has_failed ? failover_excess_count_ : 0) < (is_mixing ? 0 : 1);
+    return lacks_cpu() || lacks_seats(is_mixing, has_failed);
+  }
+  [[nodiscard]] bool lacks_seats(bool is_mixing, bool has_failed = false) const {
+    return free_channel_count_ + (has_failed ? failover_excess_count_ : 0) < (is_mixing ? 0 : 1);
   }
 
  private:

@@ -82,6 +82,11 @@ class RoomOwnership {
     if (now >= command_timeout_time_) command_wait_start_ = now;
     command_timeout_time_ = std::max(command_timeout_time_, timeout_time);
   }
+  /// True for a standby while a command waits for a primary that has lost etcd.
+  [[nodiscard]] bool is_needed_by_command(Time now) const {
+    return !is_primary() && now < command_timeout_time_ &&
+           protocol::implies_etcd_loss(primary_health_);
+  }
   /// Called by the primary every tick.
   void update_member_reachability(Time now, std::span<const ClientEvidence> clients);
 

@@ -61,6 +61,7 @@ class Evidence {
   [[nodiscard]] bool has_primary_failed() const {
     const Duration timeout = kOwnershipTimeout + get_rank_delay();
     const Duration silence = std::min(standby_.primary_silence, standby_.epoch_age);
+    const int backoff_level = std::min(standby_.backoff_level, kMaxBackoffLevel);
     const auto count_confirmed = [&](Duration duration) {
       return count_streaming([&](const ClientEvidence& client) {
         return has_lasted(client, client.confirmation_start, duration);
@@ -68,15 +69,16 @@ class Evidence {
     };
     // An overload explains these alarms, and moves a room only to a healthier standby.
     if (!standby_.is_primary_overloaded &&
-        is_majority(count_confirmed(kOwnershipTimeout + timeout + get_backoff())))
+        is_majority(count_confirmed(kOwnershipTimeout + timeout + kAlarmBackoff * backoff_level)))
       return true;
     // Commands wait for the successor of a dead primary, so its backoff is short.
-    if (silence <= timeout + kOwnershipTimeout * std::min(standby_.backoff_level, 3)) return false;
+    const Duration silence_backoff = kOwnershipTimeout * backoff_level;
+    if (silence <= timeout + silence_backoff) return false;
     // The packets must be newer than the timeout, or this standby may be the one that is cut off.
     const size_t witness_count = count_streaming([&](const ClientEvidence& client) {
       return client.alarm_start && silence - (now_ - *client.last_heard) > timeout - kFrameDuration;
     });
-    return (standby_.is_primary_failing() && is_majority(witness_count)) ||
+    return (silence < 2 * kOwnershipTimeout + silence_backoff && is_majority(witness_count)) ||
            count_confirmed(timeout) > 0;
   }
 
@@ -124,17 +126,10 @@ class Evidence {
     return standby_.is_next_in_rank ? Duration() : kRankDelay;
   }
 
-  /// Delays a move from a primary that still sends heartbeats.
-  [[nodiscard]] Duration get_backoff() const {
-    if (standby_.backoff_level == 0) return {};
-    return kMinMoveBackoff * (1 << 2 * (std::min(standby_.backoff_level, 3) - 1));
-  }
-
   [[nodiscard]] Duration get_transfer_delay(const ClientEvidence& client) const {
     // The first standby may wait kOwnershipTimeout for its last member.
     const Duration delay =
-        kWarmUpTime + (standby_.is_next_in_rank ? Duration() : kOwnershipTimeout + kRankDelay) +
-        (client.primary_rank == protocol::HealthRank::kDraining ? Duration() : get_backoff());
+        kWarmUpTime + (standby_.is_next_in_rank ? Duration() : kOwnershipTimeout + kRankDelay);
     const bool is_urgent =
         standby_.command_wait >= get_rank_delay() && !standby_.is_primary_overloaded;
     if (is_urgent || !protocol::is_transient(client.primary_rank)) return delay;

@@ -48,7 +48,8 @@ struct StandbyStatus {
   /// The primary does not hear this standby, which therefore cannot relay.
   bool is_unheard = false;
   /// The reasons to expect that the room is no better off here: one for each of this mixer's recent
-  /// failed tenures, and one if it lacks CPU. Each lengthens the evidence that moves the room.
+  /// failed tenures, and one if it lacks CPU. Each lengthens the evidence for a takeover. A
+  /// handover needs none, because it goes to a mixer that is measured to be healthier.
   int backoff_level = 0;
   /// For how long commands have waited for the primary, if any does.
   std::optional<Duration> command_wait;

@@ -122,21 +122,21 @@ TEST_F(StandbyPolicyTest, AlarmsAboutAnOverloadedPrimaryChangeNoOwner) {
   EXPECT_EQ(choose_after(3, kConfirmedAlarm, 30s), kBackUp);
 }
 
-TEST_F(StandbyPolicyTest, ABackoffDelaysEveryMoveButADrainAndNoBackup) {
+TEST_F(StandbyPolicyTest, ABackoffDelaysTakeoversButNoHandoverOrBackup) {
   standby_.backoff_level = 2;
   EXPECT_EQ(choose_after(3, kAlarm, 0ms), kBackUp);
-  EXPECT_EQ(choose_after(3, kConfirmedAlarm, 8s), kBackUp);
-  EXPECT_EQ(choose_after(3, kConfirmedAlarm, 9s), kTakeOver);
+  EXPECT_EQ(choose_after(3, kConfirmedAlarm, 4s), kBackUp);
+  EXPECT_EQ(choose_after(3, kConfirmedAlarm, 5s), kTakeOver);
   const protocol::UplinkPacket report =
       make_report(protocol::Health{.has_lost_stores = true}.get_rank());
-  EXPECT_EQ(choose_after(3, report, 7s), kWatch);
-  EXPECT_EQ(choose_after(3, report, 9s), kHandOver);
+  EXPECT_EQ(choose_after(3, report, 120ms), kHandOver);
   EXPECT_EQ(choose_after(3, make_report(HealthRank::kDraining), 120ms), kHandOver);
   standby_.backoff_level = 100;
   standby_.primary_silence = 1100ms;
   EXPECT_EQ(choose_after(3, kConfirmedAlarm, 1s), kBackUp);
   standby_.primary_silence = 1140ms;
   EXPECT_EQ(choose_after(3, kConfirmedAlarm, 1s), kTakeOver);
+  EXPECT_EQ(choose_after(3, kAlarm, 1s), kTakeOver) << "members who only probe confirm no alarm";
 }
 
 TEST(TenureHistoryTest, CountsConsecutiveShortTenuresThatEndedAgainstTheMixersWill) {
