@@ -1,4 +1,4 @@
-# MISS-296: syncs of 100 ms failed tickets and seeks (fixed, with little margin)
+# MISS-296: syncs of 100 ms failed tickets and seeks (failures fixed; latency marginal)
 
 **Found by.** An independent tester, who delayed the syncs of a real etcd.
 
@@ -11,5 +11,6 @@
 **Tests.** `ReadBarrierTest.SlowReadIsSentOnceAndBesideItsBarrier` and `MemberSelectorTest.SharedSlownessChangesNoMemberAndFailsNoCall`. The simulated scenario `etcd-slow-commits` now delays reads too.
 `DiscardsTheResponseOfAReplacedLeader` required a read to hold a write that began after it. That case is replaced by three in which the write ends first.
 
-**What remains.** The slowest commits take 430 to 500 ms, and a seek can need two, so the p99 of 0.8 to 0.9 s is close to its limit. A follower's reads take up to 1.2 s.
-In one of nine runs, one ticket timed out, for an unknown reason. With 30 coordinators, one of two runs had a seek p99 of 1.3 s, without a failure.
+**What remains.** The tester's script passed in 10 of 12 runs. In one, a ticket timed out, for an unknown reason; a follower's reads take up to 1.2 s. In the other no call failed, but the seek p99 was 1,262 ms.
+With 30 coordinators, one of two runs had a p99 of 1,324 ms. The slowest commits take 430 to 500 ms. By reading, a seek is written again if its commit takes 170 ms longer than the mixer's last one, and can also wait for the room's previous write.
+A position that allows for the slowest recent commit should help, and was not tried. This is part of [MISS-36](bug-MISS-36-commands-with-slow-etcd.md).
