@@ -70,6 +70,6 @@ The primary cannot answer them, because one that has been replaced would give an
 
 ## What is left
 
-- After a stall, each mixer reads the record of each of its rooms, and each room with a failed write reads it again. With 2,000 to 5,000 rooms, that was 700 to 800 reads a second. It was the largest part of the excess where the reads were counted by key.
+- After a stall, each mixer reads the record of each of its rooms, and each room with a failed write reads it again. With about 2,000 rooms, that was 700 to 800 reads a second. It was the largest part of the excess where the reads were counted by key.
 - A stall of 30 s expires every lease, so each node's watch gets every other node's deletion and registration.
 - A coordinator now connects to a mixer at its first call. In a run at a fifth of the peak, the first 2 s of arrivals had 2,500 handshakes and nearly all admissions of over 100 ms.
