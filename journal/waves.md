@@ -73,6 +73,20 @@ The bug fixes between ab3e1213 and dc825b97 thus cost this wave nothing that sho
 Over half of it is the mix threads', which send empty mixes for 10 s to each member who has settled and gone. At 2,500 stops those alone can fill both cores. Real members stay, so that was left as it is.
 A control thread spends about 1.1 ms per command, its standbys' part and the take's end included. Its profile is flat: system calls 15%, allocation about as much, and rounds and their checks 17 to 22%, against about 30% before.
 
+**The wave at full size.** `40000 --mixers 17 --mixer-cores 15 --coordinators 6 --stores 6 0.1:110 1:20:kill-etcd-follower 1:40:stop=10000` on 32 AMD EPYC vCPUs, in turn, with the same generator.
+"After" is 1619c2f2, which also has the changes of the coordinators and the etcd client.
+
+| Build | Steal time, % | p99 of commands during a song; of others, s | Failed attempts of commands | Refused creations | p99 of a take after its stop, s |
+|---|---|---|---|---|---|
+| Before | 23 | 3.8; 1.4 | 150,342 | 10,088 | 33.8 |
+| After | 17 | 3.0; 2.0 | 14,355 | 909 | 14.8 |
+| Before | 17 | 3.8; 2.1 | 137,031 | 12,165 | 30.4 |
+| After | 24 | 2.6; 1.9 | 15,141 | 1,082 | 14.1 |
+| Before | 0.1 | 3.8; 2.2 | 8,324 | 758 | 10.8 |
+| After | 0.2 | 1.1; 0.71 | 0 | 55 | 6.4 |
+
+The goal of 1 s and no failure is nearly met on a quiet host, and missed on a busy one. The mixers' CPU time is still the likely limit, because the results follow the steal time.
+
 **Half the CPU time for 20 s.** `2500 --mixers 3 --mixer-cores 2 --coordinators 3 --stores 3 0.1:45 2:10 2:20 2:20`, with `taskset` moving the mixers to one core for the third phase.
 Both builds ran at the same time on the same cores, so that the host treated them alike. About 285 commands and joins a second are offered to each.
 

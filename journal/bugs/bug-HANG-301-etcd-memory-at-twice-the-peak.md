@@ -15,8 +15,10 @@ One etcd 3.4.23 member with the packaged settings, on tmpfs, got 200 transaction
 | Every 10 s, to 30 s earlier | 1 | 4,055 | 1,326 | 5,392 | 0.77 |
 | | 4 | 4,067 | 1,340 | 5,427 | 0.66 |
 
-The first rows reproduce the run's file, and both level off. **They do not reproduce 16 GB.** The benchmark prints the sum over a role's processes, so that figure may have been one; its log was not kept.
-The run was not repeated, because it needs 32 cores for ten minutes.
+The first rows reproduce the run's file, and both level off. **They do not reproduce 16 GB, and that figure was probably a miscalculation.** The benchmark prints the sum over all members, and starts one for each coordinator, so that run had six.
+Six times 8.2 GB, divided by the usual three, is 16 GB. Its log was not kept, and it was not repeated.
+
+With 40,000 rooms at the peak's rate and a wave of stops, the file fell from 1,086-1,119 MB to 640-649, and a member's mean from 5.3-5.4 GB to 4.9 (three runs each of the real benchmark).
 
 **Wrong guess.** That the Raft log was the cause. Its 7,000 entries are 640 MB at this rate (calculated), and lie within the heap's limit.
 
