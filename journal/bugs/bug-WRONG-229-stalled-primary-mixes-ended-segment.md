@@ -38,3 +38,7 @@ The starvation itself had a cause too: a mix thread that lost half of its time t
 **Still open.** A mixer that places the room again has no beacon and no earlier record, so it keeps the position: `StalledControlTest.MixerThatPlacesTheRoomAgainKeepsACommittedPosition` is an expected failure.
 
 **Tests.** `PositionHoldTest`, `StalledControlTest.SuccessorAnnouncesInTimeIfThePrimaryStallsForLongest` and `SuccessorAnnouncesInTimeAlthoughItsClaimIsSlow`.
+
+**A replaced primary, also open.** In the run of the whole peak, one mixer with stolen CPU time caused 1,283 violations of `seek_position`. The reported examples are mixes of an ended segment, a second after another mixer had taken that room.
+The room's history was not kept. The likely cause is that neither the former primary nor the members on its machine heard the successor. Only a lease on mixing would stop that, and it would silence rooms whenever etcd and the standbys are unreachable.
+`StalledControlTest.ReplacedPrimaryMixesAnEndedSegmentForMembersWhoHearNoOtherMixer` is the expected failure.

@@ -54,3 +54,4 @@ The promise is unconditional, so both `SeekIsReportedAsLate` tests are expected 
 **Seen on real machines.** In one of 8,200 rooms, the link between the primary and the machine with the members and a standby held packets for up to 0.8 s. The standby took the room on the members' alarms, and mixed the old segment for 8 ticks,
 until the primary's events arrived. Nobody on that side knew of the play. A standby that has consented could hold its mixes from that position, which needs the tick in the request for consent.
 That is not built, and would not cover a standby that could not be asked, as this one probably was.
+`SeekIsReportedAsLateIfThePrimaryDiesAfterTheConsent` also shows such a mix, as an expected failure.

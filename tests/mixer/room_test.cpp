@@ -445,6 +445,9 @@ TEST_F(SingingRoom, SeekIsReportedAsLateIfThePrimaryDiesAfterTheConsent) {
   ASSERT_EQ(first->events.size(), 1);
   const auto& [seek, notice_period] = first->events[0];
   EXPECT_KNOWN_ISSUE("WRONG-25", EXPECT_GT(notice_period, 0ms));
+  const auto first_mix = first->heard_stamps.lower_bound(seek.segment().start_tick());
+  ASSERT_NE(first_mix, first->heard_stamps.end());
+  EXPECT_KNOWN_ISSUE("WRONG-25", EXPECT_EQ(first_mix->second.segment, seek.sequence()));
   EXPECT_LT(abs(first->reported_lateness.at(seek.sequence()) + notice_period), kFrameDuration);
 }
 

@@ -163,6 +163,19 @@ TEST_F(StalledControlTest, MixerThatPlacesTheRoomAgainKeepsACommittedPosition) {
   EXPECT_KNOWN_ISSUE("WRONG-229", EXPECT_GT(find_shortest_notice(), 0ms));
 }
 
+TEST_F(StalledControlTest, ReplacedPrimaryMixesAnEndedSegmentForMembersWhoHearNoOtherMixer) {
+  const simulator::Network::HostSet other_mixers{"mixer-1", "mixer-2", "mixer-3"};
+  simulator::Network& network = cluster.simulation.network;
+  network.add_partition(other_mixers, {"mixer-0", "ana", "bo"}, /*is_one_way=*/true);
+  hosts[0]->node.process.pause();
+  hosts[0]->mix_process.stall_for(500ms);
+  cluster.run_for(1s);
+  ASSERT_NE(&cluster.get_placed_mixer(kRoomId, 0), hosts[0]);
+  ASSERT_TRUE(cluster.apply_command(kRoomId, make_command(pb::COMMAND_SEEK, 5000)));
+  cluster.run_for(2s);
+  EXPECT_KNOWN_ISSUE("WRONG-229", EXPECT_EQ(count_wrong_mixes(), 0));
+}
+
 INSTANTIATE_TEST_SUITE_P(DelaysInMicroseconds, StalledControlTest, testing::Range(400, 4800, 200));
 
 }  // namespace
