@@ -66,6 +66,8 @@ The primary cannot answer them, because one that has been replaced would give an
 ## Wrong guesses
 
 - That etcd's reads were the whole loop. Once they were bounded, the cluster collapsed as badly on handshakes.
+- That the window could count every command. A tester pointed out that leaves which wait for slow stores would fill it, and at the whole peak about 150 stops and closes got 429. Those kinds are now exempt.
+- That a closed connection means that the caller has gone. A tester's client closed only its sending side, and got 504 for a command of 300 ms. The pending attempt now answers.
 - That a lost room was rare enough to read every 50 ms. On a real cluster with four slow machines, late answers counted as silence, and etcd's reads rose from 170 to 13,000 a second. Any answer now ends a silence, and those reads back off.
 
 ## What is left
@@ -73,3 +75,4 @@ The primary cannot answer them, because one that has been replaced would give an
 - After a stall, each mixer reads the record of each of its rooms, and each room with a failed write reads it again. With about 2,000 rooms, that was 700 to 800 reads a second. It was the largest part of the excess where the reads were counted by key.
 - A stall of 30 s expires every lease, so each node's watch gets every other node's deletion and registration.
 - A coordinator now connects to a mixer at its first call. In a run at a fifth of the peak, the first 2 s of arrivals had 2,500 handshakes and nearly all admissions of over 100 ms.
+  At the whole peak, 106 rooms were refused in the first 3 s, during 6,500 attempts to connect a second.

@@ -194,6 +194,21 @@ TEST_F(ManyCoordinatorsTest, RoomThatCannotBePlacedAgainCostsFewReads) {
               testing::AllOf(testing::Ge(4), testing::Le(12)));
 }
 
+TEST_F(ManyCoordinatorsTest, RestartedCoordinatorDoesNotWaitForIndexersOfAnEarlierRelease) {
+  const std::string target = "/v1/rooms/" + format_room_id(create_room().room_id()) + "/tickets";
+  for (const std::string& origin : origins) {
+    coordinators[origin]->node.transport.set_handler<pb::EtcdConfirmationRequest>([](const auto&) {
+      return make_ready_future<Result<pb::Empty>>(Error{ErrorCode::kUnavailable, "no handler"});
+    });
+  }
+  ASSERT_TRUE(
+      world.wait_for(register_older_coordinator(coordinators[origins[0]]->node.key_value_store)));
+  for (size_t index = 10; index < 15; ++index) restart_coordinator(get_origin(index));
+  world.run_for(500ms);
+  for (size_t index = 10; index < 15; ++index)
+    EXPECT_EQ(world.wait_for(send_post(index, target, R"({"user_id": "ana"})"))->status, 201);
+}
+
 TEST_F(ManyCoordinatorsTest, IndexersKeepTheirRolesWhenEveryLeaseExpires) {
   ASSERT_EQ(count_indexers(), origins.size());
   std::vector<simulator::Network::PartitionId> partition_ids;
@@ -211,7 +226,7 @@ TEST_F(ManyCoordinatorsTest, IndexersKeepTheirRolesWhenEveryLeaseExpires) {
   EXPECT_EQ(call_api("GET", "/v1/rooms").status, 200);
 }
 
-TEST_F(ManyCoordinatorsTest, AbandonedCommandIsNotRepeated) {
+TEST_F(ManyCoordinatorsTest, AbandonedCommandIsAnsweredButNotRepeated) {
   const api::Room room = create_room();
   TestMixer& primary = *mixers[room.primary()];
   primary.command_error = {ErrorCode::kUnavailable, "etcd is unavailable"};
@@ -222,6 +237,10 @@ TEST_F(ManyCoordinatorsTest, AbandonedCommandIsNotRepeated) {
   request.is_abandoned = [] { return true; };
   EXPECT_EQ(world.wait_for(send_request(get_origin(10), request, 5s))->status, 503);
   EXPECT_EQ(primary.received_commands.size(), 1);
+  primary.command_error.reset();
+  simulation.etcd.set_commit_delay(300ms);
+  EXPECT_EQ(world.wait_for(send_request(get_origin(10), request, 5s))->status, 200);
+  primary.command_error = {ErrorCode::kUnavailable, "etcd is unavailable"};
   request.body = R"({"kind": "leave", "user_id": "ana"})";
   const auto reply = send_request(get_origin(10), request, 5s);
   world.run_for(200ms);

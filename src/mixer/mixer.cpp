@@ -276,8 +276,7 @@ class MixerNode final : public Mixer {
     };
     const RoomController* room = rooms_.find_room(room_id);
     if (room == nullptr || !room->is_primary()) return start_request();
-    return request_window_.run_request<Response>(cluster::get_request_class(request),
-                                                 start_request);
+    return request_window_.run_request<Response>(request, start_request);
   }
 
   Future<Result<pb::RoomEvent>> apply_command(pb::RoomCommandRequest request) {

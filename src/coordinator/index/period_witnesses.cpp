@@ -7,6 +7,8 @@
 namespace cuckoo::coordinator {
 namespace {
 
+/// An indexer of an earlier protocol revision does not answer pb::EtcdConfirmationRequest.
+constexpr uint32_t kDelegatedConfirmationRevision = 2;
 constexpr Duration kIndexerConfirmationTimeout = 1s;
 constexpr Duration kDirectoryLoadTimeout = 1s;
 constexpr Duration kDirectoryLoadPollInterval = 5ms;
@@ -37,7 +39,9 @@ Future<Status> PeriodWitnesses::ask_witnesses() {
     co_await scheduler.sleep_for(kDirectoryLoadPollInterval);
   const bool is_indexer =
       std::ranges::count(roles_.list_indexers(), directory_.get_self().rpc_address()) != 0;
-  if (is_indexer || !indexers_.can_delegate()) co_return co_await ask_all_nodes();
+  if (is_indexer || !indexers_.can_delegate() ||
+      roles_.get_min_protocol_revision() < kDelegatedConfirmationRevision)
+    co_return co_await ask_all_nodes();
   if (scheduler.now() < next_attempt_time_)
     co_await scheduler.sleep_for(next_attempt_time_ - scheduler.now());
   Status status = co_await ask_indexer();

@@ -97,9 +97,12 @@ class RoomRouter::Delivery : public std::enable_shared_from_this<Delivery<Reques
     if (!is_hedged_ && (pending_attempts_.empty() || get_age() >= kTakeoverWaitAge))
       is_hedged_ = is_primary_unreachable() || router_.hedge_budget_.try_consume(get_age());
     if (is_hedged_ || now >= next_lookup_time_) {
-      if (is_abandoned_ && is_abandoned_())
-        return fail_delivery({ErrorCode::kUnavailable, "the client has closed the connection"});
-      look_up_primary();
+      // A client that has closed only its sending side still gets the answer to its attempt.
+      if (!has_sent_attempt_ || !is_abandoned_ || !is_abandoned_()) {
+        look_up_primary();
+      } else if (pending_attempts_.empty()) {
+        return fail_delivery(error_);
+      }
     }
     schedule_retry();
   }
@@ -253,6 +256,7 @@ class RoomRouter::Delivery : public std::enable_shared_from_this<Delivery<Reques
 
   void start_call(Attempt attempt, const std::string& address, const auto& request,
                   Duration timeout) {
+    has_sent_attempt_ = true;
     pending_attempts_.insert(attempt);
     environment_.transport.call<Response>(address, request, timeout)
         .then(std::bind_front(&Delivery::handle_reply, this->shared_from_this(), attempt));
@@ -315,6 +319,7 @@ class RoomRouter::Delivery : public std::enable_shared_from_this<Delivery<Reques
   std::set<Attempt> pending_attempts_;
   std::set<uint32_t> awaited_endpoints_;
   bool is_primary_lost_ = false;
+  bool has_sent_attempt_ = false;
   bool is_hedged_ = false;
   bool has_read_record_ = false;
   bool is_reading_ = false;

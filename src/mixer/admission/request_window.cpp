@@ -19,6 +19,21 @@ constexpr Duration kMaxPermitAge = 5s;
 
 }  // namespace
 
+bool RequestWindow::is_exempt(const pb::RoomCommandRequest& request) {
+  switch (request.command().kind()) {
+    // These can wait for the stores, whose slowness must not shed other commands.
+    case pb::COMMAND_SET_MUTED:
+    case pb::COMMAND_REMOVE:
+    case pb::COMMAND_LEAVE:
+    // These end a room's load.
+    case pb::COMMAND_STOP:
+    case pb::COMMAND_CLOSE:
+      return true;
+    default:
+      return false;
+  }
+}
+
 void RequestWindow::hold_permit(const Promise<bool>& is_successful) {
   ++running_count_;
   scheduler_.schedule_after(kMaxPermitAge, [is_successful] { is_successful.resolve(false); });

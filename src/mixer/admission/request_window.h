@@ -14,10 +14,26 @@ class RequestWindow {
   RequestWindow(Scheduler& scheduler, std::function<size_t()> count_rooms)
       : scheduler_(scheduler), count_rooms_(std::move(count_rooms)) {}
 
-  /// Calls `start_request` once the window has space, or fails with kRateLimited.
+  /// Calls `start_request` once the window has space for `request`, or fails with kRateLimited.
   template <typename Response>
-  Future<Result<Response>> run_request(cluster::WorkClass work_class,
+  Future<Result<Response>> run_request(const auto& request,
                                        std::function<Future<Result<Response>>()> start_request) {
+    if (is_exempt(request)) return start_request();
+    return run_with_permit(cluster::get_request_class(request), std::move(start_request));
+  }
+
+  /// True while requests queue, so that a new room's would only lengthen the queue.
+  [[nodiscard]] bool has_backlog() const { return limiter_.has_backlog(); }
+
+ private:
+  static constexpr size_t kMaxSize = 4096;
+
+  static bool is_exempt(const pb::RoomCommandRequest& request);
+  static bool is_exempt(const pb::RoomJoinRequest& /*request*/) { return false; }
+
+  template <typename Response>
+  Future<Result<Response>> run_with_permit(
+      cluster::WorkClass work_class, std::function<Future<Result<Response>>()> start_request) {
     const Status status = co_await limiter_.start_request(work_class);
     if (!status) co_return status.error();
     const Promise<bool> is_successful;
@@ -26,12 +42,6 @@ class RequestWindow {
     is_successful.resolve(static_cast<bool>(response));
     co_return std::move(response);
   }
-
-  /// True while requests queue, so that a new room's would only lengthen the queue.
-  [[nodiscard]] bool has_backlog() const { return limiter_.has_backlog(); }
-
- private:
-  static constexpr size_t kMaxSize = 4096;
 
   /// Releases the caller's permit once `is_successful` resolves, or after a timeout.
   void hold_permit(const Promise<bool>& is_successful);

@@ -26,9 +26,7 @@ class RequestWindowTest : public testing::Test {
     timely_count = refused_count = 0;
     for (int64_t index = 0; index < duration / interval; ++index) {
       const Duration extra_delay = base_delay + (index % 10 == 0 ? rare_delay : 0s);
-      window
-          .run_request<Unit>(cluster::WorkClass::kSinging,
-                             [this, extra_delay] { return serve_request(extra_delay); })
+      window.run_request<Unit>(request, [this, extra_delay] { return serve_request(extra_delay); })
           .then([this, start_time = process.now()](const Status& status) {
             timely_count += status && process.now() - start_time < kCallerTimeout;
             refused_count += status.has_error(ErrorCode::kRateLimited);
@@ -37,6 +35,7 @@ class RequestWindowTest : public testing::Test {
     }
   }
 
+  pb::RoomCommandRequest request;
   size_t room_count = 0;
   simulator::World world;
   simulator::Process& process = world.create_process("mixer");
@@ -83,6 +82,19 @@ TEST_F(RequestWindowTest, UsualRequestsPassASlowNetwork) {
   room_count = 1000;
   run_requests(30s, 10ms);
   EXPECT_EQ(refused_count, 0);
+}
+
+TEST_F(RequestWindowTest, LeavesThatWaitForStoresShedNothing) {
+  service_time = 0s;
+  base_delay = 4s;
+  request.mutable_command()->set_kind(pb::COMMAND_LEAVE);
+  run_requests(20s, 5ms);
+  EXPECT_EQ(refused_count, 0);
+  base_delay = 20ms;
+  request.mutable_command()->set_kind(pb::COMMAND_SEEK);
+  run_requests(1s, 5ms);
+  EXPECT_EQ(refused_count, 0);
+  EXPECT_FALSE(window.has_backlog());
 }
 
 TEST_F(RequestWindowTest, ElectionOfEtcdShedsNothing) {
