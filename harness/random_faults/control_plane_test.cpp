@@ -7,6 +7,7 @@
 #include "harness/checker/checker.h"
 #include "harness/simulated_testbed/simulate.h"
 #include "harness/workload/workload_file.h"
+#include "tests/known_issue.h"
 
 namespace cuckoo::random_faults {
 namespace {
@@ -22,10 +23,11 @@ workload::Workload load_etcd_cut_workload(int seat_limit, std::vector<std::strin
 
 /// All rooms stop at once, while each request takes etcd `service_time` for 50 s. Returns the
 /// time from then until the last take is finished, and expects every frame to be read back.
-double measure_finish_latency_ms(int seat_limit, Duration service_time) {
+double measure_finish_latency_ms(int seat_limit, Duration service_time, int seed_offset = 0) {
   workload::Workload workload =
       load_etcd_cut_workload(seat_limit, {"duration_s=8", "faults[0].at_s=4"});
   workload.faults.clear();
+  workload.seed += seed_offset;
   const auto starve_etcd = [service_time](simulator::Etcd& etcd, simulator::World& world) {
     simulator::Process& process = world.create_process("fault");
     process.schedule_after(9s, [&etcd, service_time] { etcd.set_service_time(service_time); });
@@ -73,9 +75,12 @@ TEST(SlowControlPlaneLimitTest, WaveOfStopsOnASlowEtcd) {
 }
 
 TEST(SlowControlPlaneLimitTest, WaveOfStopsOnAStarvedEtcd) {
-  const double latency_ms = measure_finish_latency_ms(60, 12ms);
-  std::cout << "latency: " << latency_ms << " ms\n";
-  EXPECT_LE(latency_ms, kMaxFinishLatencyMs);
+  // A single seed can finish in time by chance.
+  double latency_ms = 0;
+  for (int seed_offset = 0; seed_offset < 4 && latency_ms <= kMaxFinishLatencyMs; ++seed_offset)
+    latency_ms = measure_finish_latency_ms(60, 12ms, seed_offset);
+  std::cout << "HANG-22: " << latency_ms << " ms\n";
+  EXPECT_KNOWN_ISSUE("HANG-22", EXPECT_LE(latency_ms, kMaxFinishLatencyMs));
 }
 
 TEST(SlowControlPlaneLimitTest, PrimaryCutFromEtcdInALargeCluster) {

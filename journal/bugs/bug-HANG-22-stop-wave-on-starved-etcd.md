@@ -86,7 +86,7 @@ The real case is `control_plane_benchmark DIR 4000 --mixers 4 0.1:20 1:10:kill-e
 With a member down and a healthy leader, 10,000 rooms stop in time if the mixers have the CPU time ([the manual](../../docs/scale.md)).
 
 **Without the coordinators' reads.** A coordinator no longer reads the record of a command that is pending at a reachable primary ([retry-budgets.md](../retry-budgets.md)). With that, the slowest take of
-`WaveOfStopsOnAStarvedEtcd` needs 28.5 s of the 30 (simulated, one seed), so the test is no longer an expected failure. The real case was not run again.
+`WaveOfStopsOnAStarvedEtcd` needed 28.5 s of the 30 (simulated, one seed), and the bug was taken for fixed. That was chance: a few commits later it needed 39 s. The test is an expected failure again, and tries up to four seeds.
 
 **A mistake.** An election's slow probe started the mode too, which delayed the abort of lost writes: seed 21 had a command p99 of 1.4 s. The probe that follows an election now keeps its usual delay, and ends the mode.
 
