@@ -12,3 +12,5 @@ The first fifth collapsed before its first fault, and its machines' tunnels were
 It did, but failed the checks of order and admission. **Next question:** does the same fifth pass them with the fixes of overload?
 
 Two runs failed `admission`, and one of them `command_order`, each on one to three machines that lost over two cores to their hosts. **Next question:** does the fifth pass them with 516 singers a machine, which leaves room for that? That needs 63 machines.
+
+It passed them, so the second question is next: the whole peak, on 203 machines with 770 singers each. At 516 a machine it would need 2,424 vCPUs, and a cluster has at most 2,048.
