@@ -25,13 +25,11 @@ void MissedFrameFinder::follow_join(const pb::RoomState& state, const pb::Member
       std::exchange(join_sequence_, self.join_sequence()) != self.join_sequence();
   if (is_new_seat || !may_capture_ || self.is_muted()) first_due_tick_.reset();
   may_capture_ = !self.is_muted();
-  // The events of these segments are gone. Without first_due_tick_ no frame is found again, so only
-  // a pause or a stop can then correct the counts.
-  const auto segment = std::ranges::find_if(state.segments(), [this](const pb::Segment& other) {
-    return other.sequence() > sequence_ && (first_due_tick_ || other.take_number() == 0);
-  });
+  // The events of these segments are gone.
+  const auto segment = std::ranges::find_if(
+      state.segments(), [this](const pb::Segment& other) { return other.sequence() > sequence_; });
   set_room_state(state);
-  if (segment != state.segments().end()) recount_gaps(segment->start_tick());
+  if (segment != state.segments().end()) follow_segment(segment->start_tick());
 }
 
 void MissedFrameFinder::follow_event(const pb::RoomEvent& event, const pb::RoomState& state,
@@ -41,7 +39,7 @@ void MissedFrameFinder::follow_event(const pb::RoomEvent& event, const pb::RoomS
     if (may_capture) first_due_tick_ = event.tick();
     recount_gaps(event.tick());
   } else if (event.has_segment()) {
-    recount_gaps(event.segment().start_tick());
+    follow_segment(event.segment().start_tick());
   }
 }
 
@@ -70,6 +68,22 @@ void MissedFrameFinder::set_room_state(const pb::RoomState& state) {
   song_end_ = protocol::get_song_end(state.song());
 }
 
+void MissedFrameFinder::follow_segment(Tick start_tick) {
+  if (first_due_tick_) return recount_gaps(start_tick);
+  // It is unknown when the member could capture, so only the ticks that no take records are
+  // removed.
+  for (Gap& gap : gaps_) {
+    for (const DueRange& range : std::exchange(gap.due_ranges, {})) {
+      for (Tick tick = range.ticks.begin; tick < range.ticks.end; ++tick) {
+        Stamp stamp = range.first_stamp;
+        stamp.frame_index += tick - range.ticks.begin;
+        add_due_tick(gap, tick, tick < start_tick ? stamp : timeline_.get_stamp(tick));
+      }
+    }
+    declare_gap(gap);
+  }
+}
+
 void MissedFrameFinder::recount_gaps(Tick first_tick) {
   reported_end_tick_ = std::min(reported_end_tick_, first_tick);
   for (Gap& gap : gaps_) {
@@ -83,15 +97,17 @@ void MissedFrameFinder::recount_gaps(Tick first_tick) {
 }
 
 void MissedFrameFinder::find_due_ranges(Gap& gap, Tick first_tick) const {
+  for (Tick tick = first_tick; tick < gap.ticks.end; ++tick)
+    add_due_tick(gap, tick, get_due_stamp(tick));
+}
+
+void MissedFrameFinder::add_due_tick(Gap& gap, Tick tick, Stamp stamp) {
+  if (!stamp.is_recorded()) return;
   std::vector<DueRange>& ranges = gap.due_ranges;
-  for (Tick tick = first_tick; tick < gap.ticks.end; ++tick) {
-    const Stamp stamp = get_due_stamp(tick);
-    if (!stamp.is_recorded()) continue;
-    if (ranges.empty() || ranges.back().ticks.end != tick ||
-        ranges.back().first_stamp.segment != stamp.segment)
-      ranges.push_back({{tick, tick}, stamp});
-    ++ranges.back().ticks.end;
-  }
+  if (ranges.empty() || ranges.back().ticks.end != tick ||
+      ranges.back().first_stamp.segment != stamp.segment)
+    ranges.push_back({{tick, tick}, stamp});
+  ++ranges.back().ticks.end;
 }
 
 void MissedFrameFinder::declare_gap(Gap& gap) {

@@ -63,9 +63,13 @@ class MissedFrameFinder {
   /// Returns a stamp that is not recorded if no take expects a frame of `tick`.
   [[nodiscard]] Stamp get_due_stamp(Tick tick) const;
   void set_room_state(const pb::RoomState& state);
+  /// The timeline has changed from `start_tick` on.
+  void follow_segment(Tick start_tick);
   /// The current state has held since `first_tick`.
   void recount_gaps(Tick first_tick);
   void find_due_ranges(Gap& gap, Tick first_tick) const;
+  /// Does nothing unless `stamp` is recorded. `tick` follows the gap's due ranges.
+  static void add_due_tick(Gap& gap, Tick tick, Stamp stamp);
   void declare_gap(Gap& gap);
   void adjust_declared_count(const Gap& gap, uint32_t take_number, int64_t count_change);
   void report_gap(const Gap& gap);

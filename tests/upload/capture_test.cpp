@@ -432,6 +432,39 @@ TEST_F(CaptureLossTest, ALateStopKeepsTheFramesThatWereMissedBeforeIt) {
               testing::StartsWith(std::to_string(hole_count) + " frames were not captured"));
 }
 
+TEST_F(CaptureLossTest, AnUnheardPauseWhoseEventIsGoneKeepsALaterOutage) {
+  const auto partition = disconnect_app();
+  apply_command(pb::COMMAND_PAUSE);
+  world.run_for(1s);
+  apply_command(pb::COMMAND_PLAY);
+  world.run_for(3s);
+  stop_device_for(10s);
+  for (int index = 0; index < 70; ++index) {
+    apply_command(pb::COMMAND_SET_GAIN, "ana");
+    world.run_for(200ms);
+  }
+  world.run_for(60s);
+  simulation.network.heal_partition(partition);
+  world.run_for(30s);
+  apply_command(pb::COMMAND_STOP);
+  take = read_finished_take();
+  EXPECT_NEAR(get_participant(take, "ana").declarations(0).missed_frame_count(), 500, 50);
+  EXPECT_FALSE(take.is_complete());
+}
+
+TEST_F(CaptureLossTest, AnOutageAfterARemovalThatAnOfflineSingerNeverHearsIsNotDeclared) {
+  const auto partition = disconnect_app();
+  apply_command(pb::COMMAND_REMOVE, "ana");
+  world.run_for(2s);
+  stop_device_for(4s);
+  simulation.network.heal_partition(partition);
+  world.run_for(20s);
+  apply_command(pb::COMMAND_STOP);
+  take = read_finished_take();
+  EXPECT_THAT(take.stems(0).holes(), testing::IsEmpty());
+  EXPECT_KNOWN_ISSUE("WRONG-441", EXPECT_TRUE(take.is_complete()));
+}
+
 TEST_F(CaptureLossTest, ALateSeekKeepsTheFramesThatWereMissedAfterIt) {
   suspend_app_during([this] { seek_to(1000); });
   expect_missed_frames(5s);
