@@ -21,6 +21,8 @@ constexpr Duration kMaxRetryDelay = 10min;
 constexpr Duration kSweepInterval = 1min;
 /// By then, a write that was sent before a removal has arrived or is lost.
 constexpr Duration kPurgeDelay = 1h;
+/// Coordinators of this cluster::kProtocolRevision and later write copy records.
+constexpr uint32_t kCopyRecordRevision = 2;
 
 }  // namespace
 
@@ -49,7 +51,7 @@ Archiver::Archiver(const cluster::NodeDirectory& directory, store::StoreClient& 
   sweep_bucket();
   publish_availability();
   compare_with_bucket();
-  acknowledge_earlier_takes();
+  acknowledge_earlier_takes(cluster::CoordinatorRoles(directory));
   settle_revision_notes();
 }
 
@@ -123,12 +125,15 @@ Detached Archiver::compare_with_bucket() {
   }
 }
 
-Detached Archiver::acknowledge_earlier_takes() {
+Detached Archiver::acknowledge_earlier_takes(cluster::CoordinatorRoles roles) {
   AcknowledgementSweep sweep(scheduler_, catalog_.get_environment().key_value_store,
                              confirmed_bucket_);
   for (Status status;;) {
     co_await scheduler_.sleep_for(status ? kQueueInterval : kSweepInterval);
-    if (std::ranges::count(shares_.list_own_groups(), 0) == 0) continue;
+    // An older coordinator would go on moving takes behind the sweep.
+    if (std::ranges::count(shares_.list_own_groups(), 0) == 0 ||
+        roles.get_min_protocol_revision() < kCopyRecordRevision)
+      continue;
     const Status bucket_status = co_await guard_.check_bucket_if_due();
     if (!bucket_status) continue;
     status = co_await sweep.sweep_page(get_bucket_name());

@@ -6,6 +6,7 @@
 #include "archive/bucket_comparison.h"
 #include "archive/chunk_merger.h"
 #include "archive/take_mover.h"
+#include "cluster/coordinator_roles.h"
 #include "objects/throttled_store.h"
 
 namespace cuckoo::archive {
@@ -39,7 +40,7 @@ class Archiver {
   /// Changes when the cluster adopts a bucket, or its location changes. Has a fixed size.
   [[nodiscard]] std::string get_bucket_name() const;
   Detached compare_with_bucket();
-  Detached acknowledge_earlier_takes();
+  Detached acknowledge_earlier_takes(cluster::CoordinatorRoles roles);
   Detached settle_revision_notes();
   Detached serve_queue(pb::ArchiveQueue queue, Duration interval, Duration min_age);
   /// Handles the takes that the store at `address` lists.

@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "archive/layout.h"
+#include "coordinator/test_cluster.h"
 #include "store/client/annotation_writes.h"
 #include "store/client/take_annotations.h"
 #include "tests/archive/archive_cluster.h"
@@ -119,8 +120,15 @@ TEST(ArchiveDamage, VerificationNoticesTheLossesOfTakesThatAnEarlierReleaseHasMo
 
   // These stores know none of the takes.
   const std::unique_ptr<ArchiveCluster> cluster = former.restore_cluster();
-  cluster->start_coordinators();
-  cluster->run_for(10s);
+  simulator::Node older_node(cluster->simulation, coordinator::kOlderCoordinatorId);
+  for (int step = 0; step < 10; ++step) {
+    ASSERT_TRUE(
+        cluster->wait_for(coordinator::register_older_coordinator(older_node.key_value_store)));
+    if (step == 0) cluster->start_coordinators();
+    cluster->run_for(2s);
+  }
+  EXPECT_THAT(cluster->find_objects(kCopiesPrefix), testing::IsEmpty());
+  cluster->run_for(20s);
   EXPECT_EQ(cluster->verify_bucket()->intact_take_count, 4);
   const std::vector<std::string> lost_prefixes{
       make_take_prefix(take_ids[0]), make_take_prefix(take_ids[1]) + make_revision_file(2),
