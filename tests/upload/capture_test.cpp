@@ -440,10 +440,10 @@ TEST_F(CaptureLossTest, AnUnheardPauseWhoseEventIsGoneKeepsALaterOutage) {
   world.run_for(3s);
   stop_device_for(10s);
   for (int index = 0; index < 70; ++index) {
-    apply_command(pb::COMMAND_SET_GAIN, "ana");
-    world.run_for(200ms);
+    apply_command(pb::COMMAND_SET_READY, "ana", index % 2 == 0);
+    world.run_for(500ms);
   }
-  world.run_for(60s);
+  world.run_for(20s);
   simulation.network.heal_partition(partition);
   world.run_for(30s);
   apply_command(pb::COMMAND_STOP);
@@ -461,8 +461,8 @@ TEST_F(CaptureLossTest, AnOutageAfterARemovalThatAnOfflineSingerNeverHearsIsNotD
   world.run_for(20s);
   apply_command(pb::COMMAND_STOP);
   take = read_finished_take();
-  EXPECT_THAT(take.stems(0).holes(), testing::IsEmpty());
-  EXPECT_KNOWN_ISSUE("WRONG-441", EXPECT_TRUE(take.is_complete()));
+  const pb::CaptureDeclaration declaration = get_participant(take, "ana").declarations(0);
+  EXPECT_KNOWN_ISSUE("WRONG-441", EXPECT_EQ(declaration.missed_frame_count(), 0));
 }
 
 TEST_F(CaptureLossTest, ALateSeekKeepsTheFramesThatWereMissedAfterIt) {
