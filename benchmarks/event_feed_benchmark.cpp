@@ -5,6 +5,7 @@
 #include <CLI/CLI.hpp>
 
 #include "app/config/etcd_connection.h"
+#include "cluster/commit_batcher.h"
 #include "cluster/feed_events.h"
 #include "cluster/prefix_split.h"
 #include "coordinator/events/event_log.h"
@@ -156,7 +157,7 @@ class FeedBenchmark {
   const config::NodeConfig config_ = etcd_.cluster.create_node_config();
   etcd::Client watch_client_{loop_, platform::create_tcp_connector(loop_),
                              *create_etcd_tls_context(config_), config_.etcd_endpoints};
-  etcd::EtcdStore watch_store_{watch_client_, etcd::EtcdStore::kCoordinatorLinger};
+  etcd::EtcdStore watch_store_{watch_client_, cluster::CommitBatcher::kCoordinatorLinger};
   coordinator::EventLog log_;
   uint32_t write_count_ = 0;
   Revision last_revision_ = 0;
