@@ -24,3 +24,6 @@ A late marker that lies in such a frame is then missing, which is a violation to
 **Still open.** Two reports of a *missing* marker: in one mix frame at the whole peak, and in one of 598,058 cases on links with heavy loss. Neither history was kept.
 A simulated minute with seven singers, 12% loss in bursts and stalls passed its 29,165 cases, which is too few to show such a rate. The detector is [known to miss](../markers.md#measurements) a marker now and then under loss, so it is the first suspect.
 A run now keeps the history of such a room.
+
+**A third, with its history.** The second run of the whole peak lacked one marker in the speaker's output, of 6.9 million cases, apart from frames of a reduced bitrate. The mix frame had that marker, on time. The player lengthened that frame by 7.4 ms, and the other two voices' markers were found in it within 0.04 ms.
+The voices are added before the stretch, so they cannot have moved apart. The probe's undoing of a stretch is the suspect; the audio is not in the history.

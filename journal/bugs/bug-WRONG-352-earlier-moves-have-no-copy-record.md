@@ -14,3 +14,5 @@ etcd has its position under the bucket's name, so it resumes after a restart, an
 **What cannot be fixed.** A take or newest document that was lost before the sweep leaves the same bucket as an interrupted copy, or as a take that never had that document.
 
 **Test.** `ArchiveDamage.VerificationNoticesTheLossesOfTakesThatAnEarlierReleaseHasMoved`. It replaces the expected failure, which lost the take before any new code could have seen it.
+
+**A tester found** that the one sweep could end while a coordinator of 0.2.0 still moved takes, whose loss `verify` then missed. The sweep now waits until no such coordinator is registered, which the same test shows.

@@ -17,3 +17,5 @@ A host can, and that lasts as long as the seat. Later tickets copy the claim, so
 **Cost.** Another name ends a host's gain, as it did in the release. Two people who share a browser share a host's mute. A mixer of an earlier build ignores the claim; mixers are upgraded first.
 
 **Tests.** `InvitationRulesTest.RestrictionOfAnotherUserDoesNotTakeASeatedGuestsUserId` and `AnotherGuestOfADeviceInheritsAHostsMuteUntilAHostEndsIt`; `checkMuteByHostOutlastsAnotherName` in `tests/browser/room_page_guest_test.js`.
+
+**A tester found** that a ticket names only one muted user (WRONG-512, open). If a host has muted two guests of a browser and unmutes that one, a third guest of the browser can unmute themself while the other is muted.

@@ -18,3 +18,8 @@ The app's event cannot be taken back. If no mix of the gap's first tick has arri
 
 **Tests.** `CaptureLossTest.AnOutageAfterAStopThatArrivesLateLeavesTheStemComplete`, which was the expected failure, its variants for a pause, a mute, a removal and a lost seat, and `ALateStopKeepsTheFramesThatWereMissedBeforeIt`.
 The expected failure for the rest is `AnOfflineSingerWhoLeavesBeforeHearingOfAStopHasACompleteStem`.
+
+## What a tester found in the fix
+
+- **It hid a loss.** After a rejoin with a new seat, a pause whose event was gone erased every later missed frame: 500 became 0, and the take was complete. Without knowing since when the member could capture, the finder now removes only the ticks that no take records. `AnUnheardPauseWhoseEventIsGoneKeepsALaterOutage` shows it.
+- **Still open:** a removal, a close, or a mute after the seat's timeout never reaches the client with its tick, so frames after it still count. The removal has an expected failure. A pause and play that arrive late also report one outage to the app twice.
