@@ -40,7 +40,7 @@ One machine holds about 8,000 singers, and has no network between its nodes.
 | Late generator frames, % (over 0.1 is invalid) | | 1.40 | 0.37 | 0.14 | 0.25 | 0.05 | 0.20 |
 | Servers' CPU, us a singer-frame | | 38.2 | 36.1 | 35.8 | 35.5 | 41.0 | 46.4 |
 
-B, D and E also failed `store_isolation`, and B and E `survivors`. Apart from W's refusals, the violations of `admission` that were read are bitrates that fell behind a queueing tunnel.
+B, D and E also failed `store_isolation`, B and E `survivors`, and B `lag` and the time limits of `all_saved`. Apart from W's refusals, the violations of `admission` that were read are bitrates that fell behind a queueing tunnel.
 
 **The machines matter more than the build.** B against C looked like a gain of 200 times in false takeovers. The old build on C's machines (D) shows a gain of 2 to 7 times, and a third of the gaps.
 On the same machines, the fixes did not change command latency or CPU time, and made admission slower. One run against two is too few to be sure of any of that. No change was measured alone here but the last in [Changes](#changes).
@@ -233,10 +233,10 @@ a mixer's control thread is runnable for three times as long as it runs, because
 
 ## What stands in the way
 
-1. **The machines.** A twelfth of them lose over a core to their hosts, although a fifth of those started were left out. No timing check can pass on 200 of them.
+1. **The machines.** An eighth of them lose over a core to their hosts, although a fifth of those started were left out. No timing check can pass on 200 of them.
 2. **etcd in the final stops,** with two members of which one takes nearly all calls (MISS-511).
 3. **Work per pair of nodes.** From a fifth to the whole, a store's main thread grew from 2.6 to 5.9 us a singer-frame. An append holds 195 frames instead of 270, many appends are probes, and mixers poll stores for fences 26,000 times a second. Placing a mixer's rooms on few groups would bound it; that is not built.
-4. **The frame's cost.** At 7.59 million frames a second the servers ran on 297 cores: mix threads 176, the mixers' other threads 41, stores 71, coordinators 6 and etcd 2. That is 39 us a frame, stolen time and tunnels included, against [a floor](frame-cost.md) of about 14 for the kernel and the codec alone.
+4. **The frame's cost.** At 7.59 million frames a second the servers ran on 297 cores: mix threads 176, the mixers' other threads 41, stores 71, coordinators 6 and etcd 2. That is 39 us a frame, stolen time and tunnels included, against 25.8 for full mixers on one quiet machine and [a calculated floor](frame-cost.md) of 7.7.
    The run had 400 mixer cores, not the 300 of the goal, because of the tunnels.
 
 The runs took 735 core-hours, of which W took 425. Starting 254 machines, copying the programs and discarding the worst took over half of that.
