@@ -124,7 +124,9 @@ ApiReply InvitationApi::create_guest(ApiRequest request) {
   claims.set_room_id(request.room_id);
   claims.set_user_id(continued != nullptr ? continued->user_id()
                                           : fmt::format("guest-{:016x}", environment_.random()));
-  claims.set_muted_user_id(mixer::find_muted_user_id(*record, previous_tickets, invitation.role()));
+  for (const std::string& user_id :
+       mixer::find_muted_user_ids(*record, previous_tickets, invitation.role()))
+    claims.add_muted_user_ids(user_id);
   claims.set_name(body->name());
   claims.set_is_name_public(true);
   claims.set_role(invitation.role());

@@ -109,14 +109,18 @@ const pb::TicketClaims* find_continued_ticket(const pb::RoomRecord& record,
   return same_name_ticket;
 }
 
-std::string find_muted_user_id(const pb::RoomRecord& record,
-                               std::span<const pb::TicketClaims> previous_tickets, pb::Role role) {
+std::set<std::string> find_muted_user_ids(const pb::RoomRecord& record,
+                                          std::span<const pb::TicketClaims> previous_tickets,
+                                          pb::Role role) {
+  std::set<std::string> user_ids;
   for (const pb::TicketClaims& ticket : previous_tickets) {
     if (ticket.role() != role) continue;
-    if (has_imposed_mute(record, ticket.user_id())) return ticket.user_id();
-    if (has_inherited_mute(record, ticket)) return ticket.muted_user_id();
+    user_ids.insert(ticket.user_id());
+    user_ids.insert(ticket.muted_user_ids().begin(), ticket.muted_user_ids().end());
   }
-  return {};
+  std::erase_if(user_ids,
+                [&](const std::string& user_id) { return !has_imposed_mute(record, user_id); });
+  return user_ids;
 }
 
 void update_invitations(pb::RoomRecord& record, const pb::RoomEvent& event) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <set>
 #include <span>
 
 #include "base/frame.h"
@@ -35,9 +36,10 @@ const pb::TicketClaims* find_continued_ticket(const pb::RoomRecord& record,
                                               std::span<const pb::TicketClaims> previous_tickets,
                                               const std::string& name, pb::Role role);
 
-/// Returns TicketClaims::muted_user_id for that new ticket, so that another name ends no mute.
-std::string find_muted_user_id(const pb::RoomRecord& record,
-                               std::span<const pb::TicketClaims> previous_tickets, pb::Role role);
+/// Returns TicketClaims::muted_user_ids for that new ticket, so that another name ends no mute.
+std::set<std::string> find_muted_user_ids(const pb::RoomRecord& record,
+                                          std::span<const pb::TicketClaims> previous_tickets,
+                                          pb::Role role);
 
 /// Call it before the event is applied to the record's state.
 void update_invitations(pb::RoomRecord& record, const pb::RoomEvent& event);

@@ -155,13 +155,13 @@ TEST_F(InvitationRulesTest, AnotherGuestOfADeviceInheritsAHostsMuteUntilAHostEnd
   const uint32_t id = create_invitation(pb::ROLE_SINGER)->sequence();
   const std::vector first_tickets{make_guest("first", id)};
   ASSERT_TRUE(join_guest(first_tickets[0]));
-  EXPECT_EQ(find_muted_user_id(record, first_tickets, pb::ROLE_SINGER), "");
+  EXPECT_TRUE(find_muted_user_ids(record, first_tickets, pb::ROLE_SINGER).empty());
   ASSERT_TRUE(send_command(pb::COMMAND_SET_MUTED, "first", true));
-  EXPECT_EQ(find_muted_user_id(record, first_tickets, pb::ROLE_HOST), "");
+  EXPECT_TRUE(find_muted_user_ids(record, first_tickets, pb::ROLE_HOST).empty());
   std::vector tickets{make_guest("second", id)};
   pb::TicketClaims& second = tickets[0];
-  second.set_muted_user_id(find_muted_user_id(record, first_tickets, pb::ROLE_SINGER));
-  EXPECT_EQ(find_muted_user_id(record, tickets, pb::ROLE_SINGER), "first");
+  second.add_muted_user_ids(*find_muted_user_ids(record, first_tickets, pb::ROLE_SINGER).begin());
+  EXPECT_EQ(find_muted_user_ids(record, tickets, pb::ROLE_SINGER), std::set<std::string>{"first"});
   const auto unmute_self = [&] {
     return submit_request(make_request(pb::COMMAND_SET_MUTED, "second"), second);
   };
@@ -178,7 +178,26 @@ TEST_F(InvitationRulesTest, AnotherGuestOfADeviceInheritsAHostsMuteUntilAHostEnd
   EXPECT_TRUE(join_guest(second)->member().is_muted());
   ASSERT_TRUE(send_command(pb::COMMAND_SET_MUTED, "first", false));
   EXPECT_TRUE(unmute_self());
-  EXPECT_EQ(find_muted_user_id(record, tickets, pb::ROLE_SINGER), "");
+  EXPECT_TRUE(find_muted_user_ids(record, tickets, pb::ROLE_SINGER).empty());
+}
+
+TEST_F(InvitationRulesTest, AnInheritedMuteLastsWhileAnyGuestOfTheDeviceIsMuted) {
+  const uint32_t id = create_invitation(pb::ROLE_SINGER)->sequence();
+  const std::vector tickets{make_guest("first", id), make_guest("second", id)};
+  for (const pb::TicketClaims& ticket : tickets) {
+    ASSERT_TRUE(join_guest(ticket));
+    ASSERT_TRUE(send_command(pb::COMMAND_SET_MUTED, ticket.user_id(), true));
+  }
+  pb::TicketClaims third = make_guest("third", id);
+  for (const std::string& user_id : find_muted_user_ids(record, tickets, pb::ROLE_SINGER))
+    third.add_muted_user_ids(user_id);
+  ASSERT_TRUE(join_guest(third));
+
+  ASSERT_TRUE(send_command(pb::COMMAND_SET_MUTED, "first", false));
+  EXPECT_TRUE(submit_request(make_request(pb::COMMAND_SET_MUTED, "third"), third)
+                  .has_error(ErrorCode::kPermissionDenied));
+  ASSERT_TRUE(send_command(pb::COMMAND_SET_MUTED, "second", false));
+  EXPECT_TRUE(submit_request(make_request(pb::COMMAND_SET_MUTED, "third"), third));
 }
 
 TEST_F(InvitationRulesTest, NewTicketContinuesOnlyAUserWithTheSameName) {
@@ -193,11 +212,11 @@ TEST_F(InvitationRulesTest, NewTicketContinuesOnlyAUserWithTheSameName) {
   EXPECT_EQ(find_singer_ticket(tickets, "Ana"), nullptr);
   ASSERT_TRUE(send_command(pb::COMMAND_SET_MUTED, "second", true));
   EXPECT_EQ(find_singer_ticket(tickets, "Cy"), nullptr);
-  EXPECT_EQ(find_muted_user_id(record, tickets, pb::ROLE_SINGER), "second");
+  EXPECT_EQ(find_muted_user_ids(record, tickets, pb::ROLE_SINGER), std::set<std::string>{"second"});
   ASSERT_TRUE(send_command(pb::COMMAND_REMOVE, "second"));
   EXPECT_EQ(find_singer_ticket(tickets, "Ben"), &tickets[1]);
   EXPECT_EQ(find_singer_ticket(tickets, "Ana"), nullptr);
-  EXPECT_EQ(find_muted_user_id(record, tickets, pb::ROLE_SINGER), "second");
+  EXPECT_EQ(find_muted_user_ids(record, tickets, pb::ROLE_SINGER), std::set<std::string>{"second"});
 }
 
 TEST_F(InvitationRulesTest, InvitationsFollowAForwardStepOfTheWallClocks) {

@@ -54,7 +54,9 @@ bool has_imposed_mute(const pb::RoomRecord& record, const std::string& user_id) 
 }
 
 bool has_inherited_mute(const pb::RoomRecord& record, const pb::TicketClaims& claims) {
-  return !claims.muted_user_id().empty() && has_imposed_mute(record, claims.muted_user_id());
+  return std::ranges::any_of(claims.muted_user_ids(), [&](const std::string& user_id) {
+    return has_imposed_mute(record, user_id);
+  });
 }
 
 void record_restriction(pb::RoomRecord& record, const pb::RoomEvent& event) {

@@ -20,7 +20,7 @@ Status check_restriction_count(const pb::RoomRecord& record, const pb::Command& 
 
 [[nodiscard]] bool has_imposed_mute(const pb::RoomRecord& record, const std::string& user_id);
 
-/// See TicketClaims::muted_user_id.
+/// See TicketClaims::muted_user_ids.
 [[nodiscard]] bool has_inherited_mute(const pb::RoomRecord& record, const pb::TicketClaims& claims);
 
 /// Requires event.is_imposed().
