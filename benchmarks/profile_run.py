@@ -17,6 +17,8 @@ import signal
 import subprocess
 import sys
 import time
+from collections.abc import Iterable, Iterator
+from typing import Any
 
 PROFILE_RATE_HZ = 199
 TRACE_PERIOD_S = 0.0005
@@ -64,7 +66,7 @@ STAGE_PATTERNS = {
 }
 
 
-def find_server_roles(output_directory):
+def find_server_roles(output_directory: pathlib.Path) -> dict[int, str]:
     """Returns the role of each process of the run, by its id."""
     roles = {}
     for path in pathlib.Path("/proc").glob("[0-9]*/cmdline"):
@@ -75,7 +77,7 @@ def find_server_roles(output_directory):
     return roles
 
 
-def find_mix_thread_cores(roles):
+def find_mix_thread_cores(roles: dict[int, str]) -> dict[int, int]:
     """Returns the core of each mix thread that is pinned to one, by the thread's id."""
     cores = {}
     for process_id in (process_id for process_id, role in roles.items() if role == "mixer"):
@@ -86,30 +88,32 @@ def find_mix_thread_cores(roles):
     return cores
 
 
-def start_recording(path, cores, *options):
+def start_recording(path: pathlib.Path, cores: Iterable[int],
+                    *options: str) -> subprocess.Popen[bytes]:
     return subprocess.Popen(
         ["perf", "record", "--quiet", "--no-buildid", "--event=cpu-clock", f"--output={path}",
          "--clockid=monotonic", "--cpu=" + ",".join(map(str, cores)), *options])
 
 
-def read_recording(path, fields, *options):
+def read_recording(path: pathlib.Path, fields: str, *options: str) -> Iterator[str]:
     command = ["perf", "script", f"--input={path}", f"--fields={fields}", *options]
     with subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.DEVNULL, text=True,
                           errors="replace") as process:
-        yield from process.stdout
+        yield from process.stdout or ()
     path.unlink()
 
 
-def classify_sample(role, thread_name, call_chain):
+def classify_sample(role: str, thread_name: str, call_chain: str) -> tuple[str, str]:
     if role == "mixer":
         role = {"mix": "mix", "save": "writer"}.get(thread_name.split("-")[0], "control")
     patterns = STAGE_PATTERNS.get(role, {"all": ""})
     return role, next(stage for stage in patterns if re.search(patterns[stage], call_chain))
 
 
-def print_stage_costs(path, roles, frame_count):
-    samples = collections.Counter()
-    header, call_chain = "", []
+def print_stage_costs(path: pathlib.Path, roles: dict[int, str], frame_count: int) -> None:
+    samples: collections.Counter[tuple[str, str, str]] = collections.Counter()
+    header = ""
+    call_chain: list[str] = []
     for line in read_recording(path, "comm,pid,ip,sym,dso"):
         if line.startswith("\t"):
             # The programs have no frame pointers, so only the kernel's callers are right.
@@ -122,13 +126,15 @@ def print_stage_costs(path, roles, frame_count):
             if role := roles.get(int(process_id)):
                 samples[role, thread_name.strip(), " ".join(call_chain)] += 1
             call_chain = []
-    costs = collections.defaultdict(collections.Counter)
+    costs: dict[str, dict[str, float]] = collections.defaultdict(
+        lambda: collections.defaultdict(float))
     for sample, count in samples.items():
         role, stage = classify_sample(*sample)
         costs[role][stage] += 1e6 * count / PROFILE_RATE_HZ / frame_count
     for role, patterns in STAGE_PATTERNS.items():
         stages = "".join(f" {stage} {costs[role][stage]:.2f}" for stage in patterns)
-        print(f"{role} {costs[role].total():.2f} us" + (":" + stages if len(patterns) > 1 else ""))
+        total = sum(costs[role].values())
+        print(f"{role} {total:.2f} us" + (":" + stages if len(patterns) > 1 else ""))
 
 
 @dataclasses.dataclass
@@ -139,27 +145,30 @@ class Cycle:
     start_time: float
     duration: float = 0
     # Seconds by (cause, thread name, symbol).
-    shares: collections.Counter = dataclasses.field(default_factory=collections.Counter)
+    shares: dict[tuple[str, str, str], float] = dataclasses.field(
+        default_factory=lambda: collections.defaultdict(float))
 
-    def find_cause(self):
+    def find_cause(self) -> tuple[str, str, str]:
         """Returns the key of the largest share of the cause with the most time."""
-        totals = collections.Counter()
+        totals: dict[str, float] = collections.defaultdict(float)
         for key, seconds in self.shares.items():
             totals[key[0]] += seconds
-        cause = totals.most_common(1)[0][0]
-        return next(key for key, _ in self.shares.most_common() if key[0] == cause)
+        cause = max(totals, key=totals.__getitem__)
+        return max((key for key in self.shares if key[0] == cause), key=self.shares.__getitem__)
 
 
-def find_long_cycles(path, thread_cores):
+def find_long_cycles(path: pathlib.Path, thread_cores: dict[int, int]) -> list[Cycle]:
     """The causes are "stall" if the CPU ran nothing, and else "own" or "other" by the thread."""
     pattern = re.compile(r"\s*(.*?)\s+(-?\d+) \[(\d+)\]\s+([\d.]+):\s+(\S+) ?(.*)")
-    cycles, sample_times, long_cycles = {}, {}, []
+    cycles: dict[int, Cycle] = {}
+    sample_times: dict[int, float] = {}
+    long_cycles = []
     for line in read_recording(path, "comm,tid,cpu,time,ip,sym", "--show-switch-events",
                                "--show-lost-events"):
         if not (match := pattern.match(line)):
             continue
-        name, thread_id, core, now, event, detail = match.groups()
-        core, now = int(core), float(now)
+        name, thread_id, core_text, time_text, event, detail = match.groups()
+        core, now = int(core_text), float(time_text)
         is_mix_thread = thread_cores.get(int(thread_id)) == core
         cycle = cycles.get(core)
         if event.startswith("PERF_RECORD_LOST"):
@@ -180,7 +189,7 @@ def find_long_cycles(path, thread_cores):
     return long_cycles
 
 
-def print_late_mixes(cycles, start_time, report):
+def print_late_mixes(cycles: list[Cycle], start_time: float, report: Any) -> None:
     totals = collections.defaultdict(list)
     for cycle in cycles:
         cause, name, symbol = cycle.find_cause()
@@ -192,13 +201,14 @@ def print_late_mixes(cycles, start_time, report):
     windows = [(window["untimely"] / window["due"], node, window)
                for node, node_windows in report["timeliness"].items()
                for window in node_windows if window["untimely"] > 0]
-    for fraction, node, window in sorted(windows, key=lambda entry: -entry[0])[:5]:
+    for fraction, node, window in sorted(windows, key=lambda entry: -float(entry[0]))[:5]:
         cores = {probe["core"] for probe in report["cpu_probes"] if probe["node"] == node}
         candidates = [cycle for cycle in cycles if cycle.core in cores
                       and 0 <= cycle.start_time - start_time - window["start_s"] < 10]
         text = (f"{node} {window['start_s']:.0f} s: {100 * fraction:.2f}% late, "
                 f"{window['covered_by_stalls']}/{window['untimely']} covered")
-        if cycle := max(candidates, key=lambda cycle: cycle.duration, default=None):
+        if candidates:
+            cycle = max(candidates, key=lambda cycle: cycle.duration)
             cause, name, symbol = cycle.find_cause()
             own_time = sum(seconds for key, seconds in cycle.shares.items() if key[0] == "own")
             text += (f"; {1e3 * cycle.duration:.0f} ms (own {1e3 * own_time:.0f}) at "
@@ -206,13 +216,13 @@ def print_late_mixes(cycles, start_time, report):
         print(text)
 
 
-def main(harness, workload, output_directory, *options):
-    output_directory = pathlib.Path(output_directory).resolve()
+def main(harness: str, workload: str, output_path: str, *options: str) -> None:
+    output_directory = pathlib.Path(output_path).resolve()
     profile_path, trace_path = output_directory / "profile.perf", output_directory / "trace.perf"
     recorders = []
     with subprocess.Popen([harness, "run", workload, "--output-dir", output_directory, *options],
                           stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True) as run:
-        for line in run.stdout:
+        for line in run.stdout or ():
             print(line, end="", file=sys.stderr)
             if line.startswith("starting "):
                 start_time = time.monotonic()
