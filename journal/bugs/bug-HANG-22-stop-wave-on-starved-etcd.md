@@ -100,4 +100,4 @@ Its background writes are not the cause. In the 5 s after the stops, etcd got 21
 | A coordinator reads a slow command's record only if the primary does not answer its polls | 27 s |
 | It also reads after a failed attempt | 40 s |
 
-Neither was kept. The first leaves a stalled watch uncovered if the former primary still answers, and its margin is within the spread of such runs. A mixer also reads a room's record again after a write that was never sent, and reads cannot be batched.
+The difference is within the spread of such runs. Coordinators now skip that read while their attempt is pending at a reachable primary. A mixer also reads a room's record again after a write that was never sent, and reads cannot be batched.
