@@ -1,7 +1,7 @@
 # Journal
 
 One file per design decision: the problem, every option with its numbers, and the wrong guesses. Entries describe the code of their time; [the manual](../README.md#documentation) describes today's.
-[`bugs/`](bugs) has one file per bug, and the [known issues](../README.md#known-issues) say which are open. [The first pass over the bugs of 0.2.0](bug-round-1.md) sums up their fixes.
+[`bugs/`](bugs) has one file per bug, and the [known issues](../README.md#known-issues) say which are open. [The first pass over the bugs of 0.2.0](bug-round-1.md) sums up their fixes, and [the second](bug-round-2.md) those of overload and the peak.
 
 ## Song clock and live audio
 
@@ -12,6 +12,7 @@ One file per design decision: the problem, every option with its numbers, and th
 - [The client's Opus settings](uplink-profile.md)
 - [Paths](paths.md)
 - [Stalls of the mix thread](stalls.md)
+- [Stalls that mixers share](shared-stalls.md)
 
 ## Mixing
 
@@ -91,7 +92,10 @@ One file per design decision: the problem, every option with its numbers, and th
 - [Bursts and overloads of the control plane](control-plane-overload.md)
 - [Extra work is paid from successful calls](retry-budgets.md)
 - [Traffic per node in a growing cluster](cluster-growth.md)
+- [A node's path to etcd](etcd-path.md)
+- [Waves of stops](waves.md)
 - [Towards the peak on separate machines](peak.md)
+- [Where the time goes at the peak](peak-timeline.md)
 
 ## Archive and sharing
 

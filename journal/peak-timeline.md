@@ -228,7 +228,7 @@ a mixer's control thread is runnable for three times as long as it runs, because
 
 | Change | Its own gain |
 |---|---|
-| [Budgets of the coordinators](retry-budgets.md), [the path to etcd](etcd-path.md), [stalls of mixers](stalls.md), [waves of stops](waves.md) | Measured on one machine, in those files |
+| [Budgets of the coordinators](retry-budgets.md), [the path to etcd](etcd-path.md), [stalls of mixers](shared-stalls.md), [waves of stops](waves.md) | Measured on one machine, in those files |
 | The later pages of a take's frames read no record from etcd | `Range` calls per page while reading back: 1.11 in B, 0.18 in C. At W's 30,000 pages a second, that saves 28,000 calls a second, twice what saturated etcd in run A |
 
 ## What stands in the way

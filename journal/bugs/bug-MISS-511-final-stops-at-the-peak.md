@@ -1,4 +1,4 @@
-# MISS-511: when all rooms of the peak stop, commands are slow and some get 429 (open)
+# MISS-511: when all rooms of the peak stop, commands are slow (open)
 
 **Found by.** [The run of the whole peak](../peak-timeline.md#the-whole-peak-run-w), in which 2,000 rooms stop and close a second for 20 s while etcd lacks a member.
 
@@ -9,5 +9,7 @@
 - One of the two members took nearly all calls, and sent up to 55 MB/s against the other's 5. Nodes that start together choose the same member, and never spread out.
 - Its `Range` calls rose from 500 to 9,000 a second as commits slowed. Each poll of a room's takes reads the room's record once, and again while a take is sealing.
 - The other member got up to 86 new watches a second, which is not traced.
+
+**Since then,** stops and closes bypass the mixer's window of requests, which caused the 429s. The peak was not run again.
 
 **Not tried.** Spreading the nodes over the members, and answering a list of takes from one read. It has no test at this size. [The wave of 10,000 stops](../waves.md) is its smaller form.
