@@ -179,7 +179,9 @@ Time MediaChannel::poll(Time now, Random& random) {
   Time next_poll = std::min(now + FailoverAlarm::kTimeout, streams_.get_next_change(now));
   if (!alarm_.is_raised()) next_poll = std::min(next_poll, alarm_.get_deadline());
   for (MixerLink& link : links_) {
-    link.advance_handshake(now, random);
+    const bool is_awaited = links_.is_primary(link) && clock_.has_sample();
+    link.advance_handshake(now, random,
+                           is_awaited ? std::optional(clock_.get_mean_round_trip()) : std::nullopt);
     link.maintain_path(now, links_.is_primary(link));
     if (links_.is_primary(link)) traffic_.set_reliable_transport(link.uses_tunnel());
     if (!link.is_open()) {

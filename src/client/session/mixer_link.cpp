@@ -6,6 +6,8 @@ namespace cuckoo::session {
 namespace {
 
 constexpr Duration kHelloInterval = 150ms;
+/// Covers one lost packet of a handshake. A mixer that is slower gets no more Hellos than usual.
+constexpr Duration kUrgentHelloPeriod = 250ms;
 /// Without an answer for this long, other paths are probed.
 constexpr Duration kHandshakePathTimeout = 250ms;
 constexpr Duration kPrimaryPathTimeout = 500ms;
@@ -30,9 +32,12 @@ MixerLink::MixerLink(PathSender& socket, const pb::MixerEndpoint& endpoint, bool
 
 bool MixerLink::is_silent(Time now) const { return now - last_received_ >= kSessionTimeout; }
 
-void MixerLink::advance_handshake(Time now, Random& random) {
+void MixerLink::advance_handshake(Time now, Random& random, std::optional<Duration> round_trip) {
   if (is_handshaking_) {
-    if (now - last_hello_sent_ < kHelloInterval) return;
+    const bool is_urgent = round_trip && !is_open() && now - last_received_ < kUrgentHelloPeriod;
+    const Duration interval =
+        is_urgent ? std::min(*round_trip + kFrameDuration, kHelloInterval) : kHelloInterval;
+    if (now - last_hello_sent_ < interval) return;
   } else {
     if (!paths_.has_path() || (is_open() && !is_silent(now))) return;
     is_handshaking_ = true;

@@ -44,7 +44,9 @@ class MixerLink {
             const protocol::Hello& identity, const protocol::Key& member_key, Time now);
 
   /// Opens the session, and opens another if the mixer has long stopped answering.
-  void advance_handshake(Time now, Random& random);
+  /// `round_trip` is set if the member is without audio until the link opens. A new link then
+  /// repeats a lost Hello sooner.
+  void advance_handshake(Time now, Random& random, std::optional<Duration> round_trip = {});
   /// Looks for another path if the one in use is not answered. A standby can wait longer for that.
   void maintain_path(Time now, bool is_primary);
   /// Returns true if `welcome` opened a session on this link.
