@@ -12,6 +12,7 @@ One machine holds about 8,000 singers, and has no network between its nodes.
 3. It did, but failed the checks of order and admission. Does it pass them with the fixes of overload? (C and E. D is the unchanged product on the same machines.)
 4. Both failed `admission`, on one to three machines that lost over two cores to their hosts. Does the fifth pass with 516 singers a machine? (F.)
 5. It passed the checks of order, saving and admission. Does the whole peak, on one etcd group? (W.) At 516 singers a machine that needs 2,424 vCPUs, and a cluster has at most 2,048, so it has 770.
+6. Testers' finds changed takeovers, shedding and seals after F. Does the fifth still pass those checks? (G.)
 
 ## All runs
 

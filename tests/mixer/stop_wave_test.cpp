@@ -36,6 +36,17 @@ double count_sealing_allocations(RoomId room_count) {
   return static_cast<double>(get_allocation_count() - start_count);
 }
 
+/// Shrinks the least window of background writes to 1.
+void register_other_mixers(MixerCluster& cluster) {
+  for (size_t index = 0; index < mixer::BackgroundWrites::kMinClusterWindow; ++index) {
+    pb::NodeRecord node;
+    node.set_id("other-" + std::to_string(index));
+    node.set_role(pb::NODE_ROLE_MIXER);
+    ASSERT_TRUE(cluster.simulation.etcd.get_key_space().commit(
+        {.puts = {{cluster::kNodePrefix + node.id(), node.SerializeAsString()}}}));
+  }
+}
+
 TEST(StopWaveTest, RoomsSkipTheirRoundsWhileTheirSealsRun) {
   const double allocation_count = count_sealing_allocations(12) - count_sealing_allocations(4);
   EXPECT_LT(allocation_count / 8 / 20, 60);
@@ -46,13 +57,7 @@ TEST(StopWaveTest, MixerOfALargeClusterSendsOneBackgroundWriteAtATimeToASlowEtcd
   constexpr Duration kCommitDelay = 250ms;
   MixerCluster cluster;
   start_songs(cluster, kRoomCount);
-  for (size_t index = 0; index < mixer::BackgroundWrites::kMinClusterWindow; ++index) {
-    pb::NodeRecord node;
-    node.set_id("other-" + std::to_string(index));
-    node.set_role(pb::NODE_ROLE_MIXER);
-    ASSERT_TRUE(cluster.simulation.etcd.get_key_space().commit(
-        {.puts = {{cluster::kNodePrefix + node.id(), node.SerializeAsString()}}}));
-  }
+  register_other_mixers(cluster);
   cluster.simulation.etcd.set_commit_delay(kCommitDelay);
   stop_songs(cluster, kRoomCount);
   cluster.run_for(3s);
@@ -66,6 +71,27 @@ TEST(StopWaveTest, MixerOfALargeClusterSendsOneBackgroundWriteAtATimeToASlowEtcd
   cluster.run_for(2 * kRoomCount * kCommitDelay);
   EXPECT_EQ(cluster.sealed_takes.size(), kRoomCount);
   EXPECT_FALSE(cluster.read_record(kRoomCount).has_state());
+}
+
+TEST(StopWaveTest, TakesOfVanishedSingersFinishWithin30SecondsOnASlowEtcd) {
+  constexpr RoomId kRoomCount = 12;
+  MixerCluster cluster;
+  for (RoomId room_id = 1; room_id <= kRoomCount; ++room_id) {
+    ASSERT_TRUE(cluster.create_room(room_id, 2));
+    TestSinger& singer = cluster.add_singer(room_id, "singer-" + std::to_string(room_id));
+    ASSERT_TRUE(cluster.apply_command(room_id, make_command(pb::COMMAND_PLAY)));
+    cluster.run_for(300ms);
+    singer.node.process.kill();
+  }
+  register_other_mixers(cluster);
+  cluster.simulation.etcd.set_commit_delay(500ms);
+  const Time end_time = cluster.get_backend().process.now() + 30s;
+  stop_songs(cluster, kRoomCount);
+  cluster.run_for(15s);
+  EXPECT_TRUE(cluster.sealed_takes.empty());
+  cluster.run_for(end_time - cluster.get_backend().process.now());
+  for (RoomId room_id = 1; room_id <= kRoomCount; ++room_id)
+    EXPECT_EQ(cluster.read_record(room_id).open_takes_size(), 0) << room_id;
 }
 
 TEST(StopWaveTest, StandbyCountsTheSkippedRoundsOfAnAbsentSingersGracePeriod) {

@@ -15,7 +15,8 @@ namespace cuckoo::mixer {
 class BackgroundWrites {
  public:
   /// In the order of priority. The write that begins a seal also starts three by a store.
-  enum class Kind : uint8_t { kTakeFinish, kTakeSeal, kRoomDeletion };
+  /// A late seal is of a take that has waited for an absent singer.
+  enum class Kind : uint8_t { kLateTakeSeal, kTakeFinish, kTakeSeal, kRoomDeletion };
 
   static constexpr Duration kTargetLatency = 200ms;
   /// Carries the peak's steady load if each commit takes 400 ms.
@@ -29,8 +30,9 @@ class BackgroundWrites {
   Future<> run_write(Kind kind, std::function<Future<bool>()> start_write);
 
   /// After this time a write starts out of turn. A take's two leave 10 of the 30 s in which it is
-  /// to be finished.
+  /// to be finished, or 3 after protocol::kSealGracePeriod.
   static constexpr Duration get_max_delay(Kind kind) {
+    if (kind == Kind::kLateTakeSeal) return 2s;
     return kind == Kind::kTakeFinish ? 5s : kind == Kind::kTakeSeal ? 15s : 60s;
   }
 

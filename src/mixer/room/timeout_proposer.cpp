@@ -16,7 +16,8 @@ void TimeoutProposer::propose_due_events() {
   const std::vector<pb::RoomEvent> events = list_due_events(room_.get_record());
   if (events.size() <= pending_event_count_) return;
   if (std::ranges::all_of(events, is_seal_event)) {
-    if (!is_seal_queued_) queue_seal();
+    const bool is_late = std::ranges::any_of(events, &pb::RoomEvent::unsettled_participant_mask);
+    if (!is_seal_queued_) queue_seal(is_late);
     return;
   }
   for (size_t index = pending_event_count_; index < events.size(); ++index) propose_due_event();
@@ -27,10 +28,11 @@ std::vector<pb::RoomEvent> TimeoutProposer::list_due_events(const pb::RoomRecord
                                    room_.get_context().environment.scheduler.get_wall_time());
 }
 
-void TimeoutProposer::queue_seal() {
+void TimeoutProposer::queue_seal(bool is_late) {
   is_seal_queued_ = true;
   room_.get_context().background_writes.run_write(
-      BackgroundWrites::Kind::kTakeSeal, [this, weak_room = room_.weak_from_this()] {
+      is_late ? BackgroundWrites::Kind::kLateTakeSeal : BackgroundWrites::Kind::kTakeSeal,
+      [this, weak_room = room_.weak_from_this()] {
         const auto room = weak_room.lock();
         if (!room) return make_ready_future(false);
         is_seal_queued_ = false;

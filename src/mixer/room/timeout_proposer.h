@@ -29,7 +29,7 @@ class TimeoutProposer {
 
  private:
   [[nodiscard]] std::vector<pb::RoomEvent> list_due_events(const pb::RoomRecord& record) const;
-  void queue_seal();
+  void queue_seal(bool is_late);
   /// Resolves with true if an event was due, and has committed.
   Future<bool> propose_due_event();
   [[nodiscard]] bool is_song_over() const;
