@@ -66,6 +66,19 @@ Without the yield, command p99 was 1,160 and 1,161 ms, and 16 to 17% was conceal
 
 With one mixer of three overloaded for 7 s, and later another one's time halved, the other rooms had at most 0.25% concealed and no rise in lag (three runs). Two runs passed every check, and one failed `timeliness` on the slow mixer itself.
 
+At full size, with three two-core mixers on 32 quiet EPYC vCPUs and no `slow_cpu`, the same faults ran twice on each of dc825b97 and acc67c12 (measured). The first new run had 2,544 singers, and the others about 2,900.
+
+| Figure | Before | After |
+|---|---|---|
+| Longest gap at the pause of 150 ms | 400, 400 | **310**, 250 |
+| The same at 500 ms | 580, 640 | 560, 560 |
+| The same at 2 s | 2,170, 2,168 | 2,060, 2,060 |
+| The same with half of the time stolen | 980, 1,064 | 180, 260 |
+| Changes of primary | 12, 7 | 0, 0 |
+| Violations of `mix_complete` | 24, 10 | **634, 770** |
+
+So one gap missed the target by 10 ms, and more frames that had reached a mixer were missing from its mix. Neither is traced. A guess for the second is that mixes now resume while the socket's backlog is still unread, or its newest frames were dropped.
+
 ## A backoff that was too wide
 
 The first backoff (66c7a05f) also delayed handovers, by 2, 8 and 32 s. A tester showed that this kept a room on a primary without etcd for 33 s, and silenced a room with a held position for 8 s.
