@@ -8,4 +8,4 @@
 
 **Fix.** Its seal goes first, and waits for at most 2 s. Such seals are then hardly paced.
 
-**Test.** `StopWaveTest.TakesOfVanishedSingersFinishWithin30SecondsOnASlowEtcd`.
+**Test.** `StopWaveTest.TakesOfVanishedSingersFinishWithin30SecondsOnASlowEtcd`, which fails without the fix. In the reviewer's case, the last of 390 takes now finishes after 21.5 s (measured once).
