@@ -22,7 +22,7 @@ a shared stall, [a slow relay](bugs/bug-HANG-295-slow-relay.md) and [slow disks]
 
 **Reads.** A linearizable read must hold the writes that ended before it began, at time S. Let a barrier be sent at B, after S minus 500 ms. No other leader committed anything before S, because an election takes 1 s after B.
 A member that has applied the barrier takes a read index only from that leader or a later one, and either has those writes, however late it answers.
-If the member had applied an earlier barrier of the same term before the read was sent, the read need not wait for the new one. A transfer of leadership needs no election timeout, and is as unguarded as before.
+If the member had applied an earlier barrier of the same term before the read was sent, the read need not wait for the new one. A transfer of leadership needs no election timeout, and is unguarded. It is slightly more so than before, when a read that ended 500 ms after its barrier was repeated. A reviewer saw no stale answer in 20,800 requests through 29 transfers at a frozen leader.
 
 ## Measurements
 

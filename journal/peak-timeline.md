@@ -18,30 +18,32 @@ One machine holds about 8,000 singers, and has no network between its nodes.
 
 "Before" is dc825b97 with the histograms of 9e56f2ad. C, D and E ran in that order on the same machines. Six more machines were started by mistake before the scripts were ready, and given back unused.
 
-| | A | B | D | C | E | F | W |
-|---|---|---|---|---|---|---|---|
-| Build | Before | Before | Before | 73aaad73 | 84076d44 | 1619c2f2 | 1619c2f2, and two fixes of clients and the archive |
-| Machines, of those started | 33 of 33 | 43 of 54 | 43 of 54 | The same | The same | 63 of 92 | 203 of 254 |
-| Mixers x cores | 30 x 2 | 80 x 1 | 80 x 1 | 80 x 1 | 80 x 1 | 120 x 1 | 400 x 1 |
-| Singers | About 31,000 | 30,958 | 30,956 | 30,956 | 30,956 | 30,957 | 154,795 |
-| Rooms refused | 0 | 0 | 0 | 0 | 0 | 0 | **106** |
-| Millions of frames, all saved and read back | **Not read** | 274 | 274 | 274 | 274 | 274 | 1,256 |
-| Changes of primary without a fault | Tens a second | 1,478 | 51 | 7 | 21 | 151 | 486 |
-| Lag p99, ms; concealed, % | | **175; 1.38** | 147; 0.65 | 143; 0.58 | 146; 0.58 | 143; 0.54 | 144; 0.59 |
-| Gaps over 300 ms | | **70,914** | **4,874** | **1,612** | **1,413** | **4** | **18,084** |
-| Command p99; across failovers, ms | | 808; **7,393** | 501; **2,652** | 577; 1,614 | 557; **2,624** | 497; 1,344 | **1,329; 3,231** |
-| Admission p99, ms | | 110 | 110 | 155 | 200 | 131 | 589 |
-| Slowest take after its stop, s | | **156** | 30.5 | 9.5 | 9.6 | 9.2 | **87** |
-| Reading back, to 90% of the machines, s | | 72 | 120 | 56 | 70 | 40 | 50 |
-| Violations of `seek_position` | | **5,777** | 0 | 0 | **49** | 0 | **1,284** |
-| Of `alignment` | | **7,522** | 0 | 0 | 0 | 0 | **1,781** |
-| Of `admission` | | **6,030** | **33** | **22** | **136** | 0 | **2,224** |
-| Of `mix_complete`; `concealment` | | **76; 22** | **13**; 0 | **4; 4** | **1**; 0 | **2**; 0 | **9**; 0 |
-| `timeliness` windows failed | | **363** of 1,503 | **235** of 1,502 | **225** of 1,506 | **229** of 1,496 | **102** of 2,256 | **876** of 7,577 |
-| Late generator frames, % (over 0.1 is invalid) | | 1.40 | 0.37 | 0.14 | 0.25 | 0.05 | 0.20 |
-| Servers' CPU, us a singer-frame | | 38.2 | 36.1 | 35.8 | 35.5 | 41.0 | 46.4 |
+| | A | B | D | C | E | F | W | G |
+|---|---|---|---|---|---|---|---|---|
+| Build | Before | Before | Before | 73aaad73 | 84076d44 | 1619c2f2 | 1619c2f2, and two fixes of clients and the archive | 8785b51c |
+| Machines, of those started | 33 of 33 | 43 of 54 | 43 of 54 | The same | The same | 63 of 92 | 203 of 254 | 63 of 80 |
+| Mixers x cores | 30 x 2 | 80 x 1 | 80 x 1 | 80 x 1 | 80 x 1 | 120 x 1 | 400 x 1 | 120 x 1 |
+| Singers | About 31,000 | 30,958 | 30,956 | 30,956 | 30,956 | 30,957 | 154,795 | 30,957 |
+| Rooms refused | 0 | 0 | 0 | 0 | 0 | 0 | **106** | 0 |
+| Millions of frames, all saved and read back | **Not read** | 274 | 274 | 274 | 274 | 274 | 1,256 | 274 |
+| Changes of primary without a fault | Tens a second | 1,478 | 51 | 7 | 21 | 151 | 486 | 163 |
+| Lag p99, ms; concealed, % | | **175; 1.38** | 147; 0.65 | 143; 0.58 | 146; 0.58 | 143; 0.54 | 144; 0.59 | 143; 0.61 |
+| Gaps over 300 ms | | **70,914** | **4,874** | **1,612** | **1,413** | **4** | **18,084** | **5,931** |
+| Command p99; across failovers, ms | | 808; **7,393** | 501; **2,652** | 577; 1,614 | 557; **2,624** | 497; 1,344 | **1,329; 3,231** | 465; **2,445** |
+| Admission p99, ms | | 110 | 110 | 155 | 200 | 131 | 589 | 333 |
+| Slowest take after its stop, s | | **156** | 30.5 | 9.5 | 9.6 | 9.2 | **87** | **92** |
+| Reading back, to 90% of the machines, s | | 72 | 120 | 56 | 70 | 40 | 50 | 33 |
+| Violations of `seek_position` | | **5,777** | 0 | 0 | **49** | 0 | **1,284** | **131** |
+| Of `alignment` | | **7,522** | 0 | 0 | 0 | 0 | **1,781** | 0 |
+| Of `admission` | | **6,030** | **33** | **22** | **136** | 0 | **2,224** | **168** |
+| Of `mix_complete`; `concealment` | | **76; 22** | **13**; 0 | **4; 4** | **1**; 0 | **2**; 0 | **9**; 0 | 0; 0 |
+| `timeliness` windows failed | | **363** of 1,503 | **235** of 1,502 | **225** of 1,506 | **229** of 1,496 | **102** of 2,256 | **876** of 7,577 | **93** of 2,256 |
+| Late generator frames, % (over 0.1 is invalid) | | 1.40 | 0.37 | 0.14 | 0.25 | 0.05 | 0.20 | 0.21 |
+| Servers' CPU, us a singer-frame | | 38.2 | 36.1 | 35.8 | 35.5 | 41.0 | 46.4 | 39.8 |
 
 B, D and E also failed `store_isolation`, B and E `survivors`, and B `lag` and the time limits of `all_saved`. Apart from W's refusals, the violations of `admission` that were read are bitrates that fell behind a queueing tunnel.
+
+G did not repeat F's pass. One machine, which lost about a core and whose mix threads ran twice as long as the others', has all of its violations of `seek_position` and `admission`, and 99% of its long gaps. Its admission p99 is not traced.
 
 **The machines matter more than the build.** B against C looked like a gain of 200 times in false takeovers. The old build on C's machines (D) shows a gain of 2 to 7 times, and a third of the gaps.
 On the same machines, the fixes did not change command latency or CPU time, and made admission slower. One run against two is too few to be sure of any of that. No change was measured alone here but the last in [Changes](#changes).
@@ -240,4 +242,4 @@ a mixer's control thread is runnable for three times as long as it runs, because
 4. **The frame's cost.** At 7.59 million frames a second the servers ran on 297 cores: mix threads 176, the mixers' other threads 41, stores 71, coordinators 6 and etcd 2. That is 39 us a frame, stolen time and tunnels included, against 25.8 for full mixers on one quiet machine and [a calculated floor](frame-cost.md) of 7.7.
    The run had 400 mixer cores, not the 300 of the goal, because of the tunnels.
 
-The runs took 735 core-hours, of which W took 425. Starting 254 machines, copying the programs and discarding the worst took over half of that.
+The runs took 805 core-hours, of which W took 425. Starting 254 machines, copying the programs and discarding the worst took over half of that.
