@@ -47,9 +47,9 @@ The others missed `timeliness`. A traced pair of dc825b97 and 25cde2b0, with 13 
 | The same after 30 s | | 11, 81 and 105% | Missed. One run at half that rate on a quiet machine met both |
 | [10,000 stops](waves.md): command p99; failed commands | 3.8 s; 8,324 | 1.1 s; 0 | Missed, in one quiet pair. Two pairs on a busy host: 2.6 to 3.0 s |
 | [A slow relay](etcd-path.md) (HANG-295) | 742 of 1,181 seeks failed | 5 of 5 runs pass | Met |
-| Slow etcd disks (MISS-296) | 72 of 210 tickets failed | 10 of 12 runs pass | Partly; the rest is under MISS-36 |
+| Slow etcd disks (MISS-296) | 72 of 210 tickets failed | 10 of 12 runs pass | Partly |
 
-MISS-298 is fixed, and the simulator uses the commit relay (CHECK-327). **Not run:** `worst-case`, four-core mixers, one very busy room, and a bucket slower than the inflow. MISS-6 was not attempted, and MISS-91's late windows on a quiet host are not traced.
+MISS-298 is fixed, and the simulator uses the commit relay (most of CHECK-327). **Not run:** `worst-case`, four-core mixers, one very busy room, and a bucket slower than the inflow. MISS-6 was not attempted, and MISS-91's late windows on a quiet host are not traced.
 
 ## What the fixes cost
 
